@@ -56,6 +56,3 @@ became an error, which is worse, so that was not kept.
 
 A `timestamptz` constant without a zone, in a view or a `DEFAULT`, takes the zone of whoever uses it. Both are
 kept as text, and which quoted constants are instants is known only once they are typed.
-
-A quotient has 20 decimals and must be below 10¹⁸, so `avg` of larger bigints is error 22003, and a quotient
-below 10⁻²⁰ is 0. A column has one scale, which is fixed before any value is seen.

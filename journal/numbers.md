@@ -15,37 +15,37 @@ PostgreSQL gives each quotient its own scale, for at least 16 digits. A column o
 | Of 40,000 quotients `a::numeric / b`, for a and b up to 200 | Other value than PostgreSQL's | Other `floor(a::numeric / b * b)` |
 |---|---|---|
 | Always 18 decimals, as at `0e7f972` | 34,167 | 14,331 |
-| **Round where PostgreSQL does, and store 20 decimals** | 0 | 0 |
+| Round where PostgreSQL does | 0 | 0 |
 
 We had taken the last digits for harmless. They decide on which side of a whole number a result falls.
 
-| Not built | Why |
+| A `numeric` of no stated scale is | What it cannot do |
 |---|---|
-| A scale for each quotient, by its operands' types | `a / b = c / d` would be false for equal ratios in columns of different types. |
-| 256 bits | Joins, exchanges and the arithmetic kernels have fast paths only for 128. |
-| A decimal with its own scale in each row | No file format or Arrow client has one. |
+| 128 bits with 20 decimals, as at `2a11e0a` | A quotient below 0.0001, an average above 10¹⁸, or a value's own zeros (q31, q32, q34) |
+| 256 bits with 38 decimals, not built | The same, further out: `1e40`, a product of two quotients, and still no zeros. DuckDB and Polars cannot read it. |
+| A float of 256 bits under the name of a decimal, not built | Any function of DataFusion's that we had overlooked would silently compute nonsense from it. |
+| **A struct of one text, as `jsonb` is** | Be fast, or be skipped by. |
 
-The price is the range. A quotient must now be below 10¹⁸ instead of 10²⁰, so the average of the very
-largest `bigint`s is error 22003, with a hint. An error was preferred to a silent difference.
-Constants get exactly PostgreSQL's scale.
+The struct needed no change in joins, exchanges, spills or files, since `jsonb` had been there before. It is compared,
+grouped and sorted by a key of bytes. What does not know it fails loudly. Its arithmetic is that of big integers.
 
-Choosing the scale costs time too. Alone in a loop, on a busy machine, the general routine took three
-times as long as a division at a fixed scale, and one for 64-bit operands 1.6 times. The second is
-tried first, and a property test holds it against the first. In a whole query on a lightly optimized
-build that gain did not show: `sum(p / q)` over 10 million rows went from 0.19 s of the workers'
-processor time to 0.58 s. It has not been timed on a release build.
+DataFusion's planner asks for the type of each operand, and would refuse to add to a struct. So a plan as
+written has a decimal in its place, and typing takes that disguise off.
 
-Roots, logarithms and powers of decimals are decimals, as in PostgreSQL. A double has too few digits
-for them, so they use pairs of doubles, or big integers. `ln` of a decimal now costs about ten times
-the processor time that it did. A cast to `double precision` gets the old speed back.
+A `numeric(p, s)` stays in 128 bits, and so do its sums and its short products, so the rows of a large table
+meet a plain `numeric` only where each is divided, or compared with an average. A choice such as `coalesce(price, 0)` stays there too, unless
+its statement could show the zeros.
+
+Roots, logarithms and powers use pairs of doubles where those have the digits, and series of big integers otherwise.
+A cast to `double precision` is still the fast way.
 
 ## When does an `integer` overflow?
 
 | Option | For | Against |
 |---|---|---|
-| Compute and return `bigint`, as before | Never fails | The wrong type, and so the wrong sums |
-| Check each step in 32 bits | Exactly PostgreSQL | `a = b - 53` could fail, and the planner does not move what can fail |
-| **Compute in 64 bits, and check where the value leaves the formula** | PostgreSQL's types, and the plans that we had | `a * b / c` has its true value where PostgreSQL fails |
+| Compute and return `bigint` | Never fails | The wrong type, and so the wrong sums |
+| Compute in 64 bits, and check where the value leaves the formula, as at `2a11e0a` | `a = b - 53` cannot fail, and can be moved | `a * b / c` has a value where PostgreSQL fails (q48) |
+| **Check each step in its own type** | Exactly PostgreSQL | The planner does not move what can fail, as it never did for `bigint`s |
 
 ## One place for coercions
 

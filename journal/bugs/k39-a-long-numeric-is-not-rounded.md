@@ -1,10 +1,11 @@
-# k39: a long `numeric` parameter is refused where its column would round it
+# k39: a long `numeric` parameter was refused where its column would round it
 
-**How it showed.** Python's `Decimal(1e-9)`, which has 82 decimals, could not be stored in a `NUMERIC(10, 2)`:
-"numeric value out of range". It was stored as 0.00 before k6's fix, as in PostgreSQL.
+**How it showed.** Python's `Decimal(1e-9)`, which has 82 decimals, could not be stored in a `NUMERIC(10, 2)`.
 
-**Cause.** Not traced. The same kind of value can be stored in a `double precision`.
+**Cause.** A parameter was bound as a decimal of just its digits, and no decimal has more than 76.
 
-**Open.** No fix has been tried.
+**Fix.** It is bound as a plain `numeric` ([q31](q31-tiny-numerics.md)), which has any number.
 
-**Test.** `test_k39_…` in `tests/bugs/test_second_tries.py`.
+**Test.** `test_k39_…` in `tests/bugs/test_second_tries.py`, and `test_a_parameter_has_all_of_its_digits`.
+
+**Cost.** None of its own.

@@ -1,11 +1,9 @@
-# q32: an average or a variance above 10¹⁸ is an error (open)
+# q32: an average or a variance above 10¹⁸ was an error
 
-**Shows.** `avg` of epoch nanoseconds, or `variance` of values of some billions, is 22003. No wrong value is
-given.
+**Showed.** `avg` of epoch nanoseconds, or `variance` of values of some billions, was 22003.
 
-**Cause.** Such a result has 38 digits, of which 20 are decimals.
+**Cause.** Such a result had 38 digits, of which 20 were decimals.
 
-**Not tried.** With 19 decimals an average of `bigint`s would fit, but each one below 1 would lose a digit
-that PostgreSQL has. So this waits for the wider type of q31. A cast to `double precision` gets round it.
+**Fix.** It is a plain `numeric` of any length, as for [q31](q31-tiny-numerics.md), which also has the cost.
 
-**Test.** `test_q32_an_average_or_a_variance_can_be_above_1e18`.
+**Test.** `test_q32_…` in `tests/bugs/test_sql.py`, and `tests/test_plain_numerics.py`.

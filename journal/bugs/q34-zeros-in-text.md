@@ -1,16 +1,15 @@
 # q34: the text of a `numeric` had the wrong trailing zeros
 
-**How it showed.** `'EUR ' || coalesce(n, 0)` was `EUR 0.00`, and `avg(a)::text` was `4.8`.
+**How it showed.** `'EUR ' || coalesce(n, 0)` was `EUR 0.00`, and `avg(a)::text` was `4.8`. A first fix printed each branch by
+itself, which could not reach through a subquery, a view or a table.
 
 **Cause.** An Arrow column has one scale, and PostgreSQL has one for each value.
 
-**Fix.** Where text is made of a `CASE`, a `coalesce`, a quotient or an average, each branch is printed by itself, and a
-quotient from its operands.
+**Fix.** A plain `numeric` has a scale for each value ([q31](q31-tiny-numerics.md)). In a statement that makes text of a number
+or stores a plain `numeric`, values of different scales become such where they meet: in a choice, an array, `VALUES` or a set
+operation. The first fix is gone.
 
-**Test.** `test_q34_…` in `tests/bugs/test_sql.py`.
+**Test.** `test_q34_…` in `tests/bugs/test_sql.py`, and `tests/test_plain_numerics.py`.
 
-**Cost.** A printed average also computes its sum and its count.
-
-**Tried and left.** Once the value has passed through a column, its scale is gone: 0 and 0.00 are the same 128 bits of
-the same type. Keeping it would take a second column beside every `numeric`, in plans and in files. A test that is
-expected to fail shows this.
+**Cost.** In those statements such choices are slower. Others keep them in 128 bits, so a number that reaches the client as a number
+can still have other zeros.

@@ -1,9 +1,11 @@
-# q50: a column that `CREATE TABLE AS` computed refuses more decimals (open)
+# q50: a column that `CREATE TABLE AS` computed refused more decimals
 
-**How it showed.** After `AS SELECT 0.0`, inserting 0.75 is 22003. PostgreSQL stores it.
+**How it showed.** After `AS SELECT 0.0`, inserting 0.75 was 22003. Inside an array or a struct it was rounded.
 
-**Cause.** A column has one scale for all its values.
+**Cause.** The column had the scale of the expression that first filled it.
 
-**Fix.** None. This is what q4 left, which tells what was considered.
+**Fix.** It is a plain `numeric` ([q31](q31-tiny-numerics.md)), also inside arrays and structs. A column that is copied or cast keeps its type.
 
-**Test.** `test_q50_…` in `tests/bugs/test_sql.py`, expected to fail.
+**Test.** `test_q50_…` in `tests/bugs/test_sql.py`, and the stored columns of `tests/sql/plain_numerics.txt`.
+
+**Cost.** Such a column is slower, and no scan skips by it. A cast to `numeric(p, s)` in the query avoids both.

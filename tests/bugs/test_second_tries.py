@@ -78,7 +78,6 @@ def test_k38_an_insert_may_cast_a_parameter_to_two_types(cluster, db):
     assert db.execute("SELECT * FROM visits").fetchall() == [(noon, noon.date())]
 
 
-@known_issue("a numeric parameter of over 76 digits is refused where its column would round it")
 def test_k39_a_long_numeric_parameter_is_rounded_to_its_column(db):
     db.execute("CREATE TABLE prices (price NUMERIC(10, 2))")
     db.execute("INSERT INTO prices VALUES (%s)", [Decimal.from_float(1e-9)])

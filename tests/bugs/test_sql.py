@@ -147,7 +147,7 @@ def test_q3_distinct_on_keeps_its_order_beside_a_subquery(agree, sql):
         ORDER BY x""",
 )
 def test_q4_a_column_that_create_table_as_computed_does_not_round_later_rows(agree, sql):
-    agree(sql, or_refused=("22003", *NOT_SUPPORTED))
+    agree(sql)
 
 
 @pytest.mark.parametrize(
@@ -472,19 +472,17 @@ def test_q47_a_frame_that_ends_before_it_starts_is_empty(agree, units, bounds):
     variance="SELECT variance(x) > 0 FROM fine",
 )
 def test_q31_a_tiny_numeric_keeps_its_digits(agree, sql):
-    agree(sql, or_refused=("22003",))
+    agree(sql)
 
 
 def test_q31_a_tiny_quotient_that_is_exact_is_answered(agree):
     agree("SELECT x / 4, (x - x) / y FROM fine ORDER BY y")
 
 
-@known_issue("a quotient below 0.0001 can keep as few as 8 of its 16 digits")
 def test_q31_a_small_quotient_keeps_sixteen_digits(agree):
     agree("SELECT x / y FROM fine WHERE y = 7")
 
 
-@known_issue("an average or a variance above 1e18 is an error")
 @cases(
     average="SELECT avg(1700000000000000000 + id) FROM t",
     variance="SELECT variance(id * 1000000000::bigint) FROM t",
@@ -498,7 +496,7 @@ def test_q32_an_average_or_a_variance_can_be_above_1e18(agree, sql):
     zeros="SELECT 0.1000000000000000000000000000000000000000 + 0.2 = 0.3",
 )
 def test_q33_a_long_constant_is_exact(agree, sql):
-    agree(sql, or_refused=("22003", *NOT_SUPPORTED))
+    agree(sql)
 
 
 @cases(
@@ -513,7 +511,6 @@ def test_q34_the_text_of_a_numeric_has_its_own_zeros(agree, sql):
     agree(sql)
 
 
-@known_issue("a numeric that has passed through a column is printed with that column's zeros")
 def test_q34_a_numeric_keeps_its_zeros_through_a_column(agree):
     agree("SELECT x::text FROM (SELECT coalesce(n, 0) AS x FROM t WHERE id = 4) z")
 
@@ -605,7 +602,6 @@ def test_q42_like_on_an_array_is_no_internal_error(both_refuse):
     both_refuse("SELECT ARRAY['a'] NOT ILIKE NULL")
 
 
-@known_issue("a numeric column that CREATE TABLE AS computed refuses a value with more decimals")
 def test_q50_a_computed_column_takes_more_decimals(agree):
     agree("""CREATE TABLE q50 AS SELECT 0.0 AS x; INSERT INTO q50 VALUES (0.75);
         SELECT x FROM q50 ORDER BY x""")
@@ -630,9 +626,8 @@ def test_q53_a_row_that_is_not_asked_for_does_not_overflow(agree):
         WHERE id < 3 ORDER BY id""")
 
 
-@known_issue("a constant such as 1e40 is a double through a column, so x + 1 - x is 0")
 def test_q54_a_long_constant_stays_exact_through_a_column(agree):
-    agree("SELECT (x + 1 - x)::int FROM (SELECT 1e40 AS x) z", or_refused=("22003",))
+    agree("SELECT (x + 1 - x)::int FROM (SELECT 1e40 AS x) z")
 
 
 BOTH_WIDTHS = "(SELECT c AS x FROM codes UNION ALL SELECT c::char(6) FROM codes) z"

@@ -16,7 +16,7 @@ SELECT sum(9223372036854775807 - id) FROM a;
 -- error: 22003
 SELECT -small FROM types;
 -- duckdb: SELECT small::bigint * small * small, -small::bigint, id // 2 FROM types
-SELECT (small * small * small)::bigint, -small::bigint, id / 2 FROM types;
+SELECT small::bigint * small * small, -small::bigint, id / 2 FROM types;
 -- duckdb: SELECT sum(v) // 7, sum(k)::double / 7, count(*) // 2 FROM c
 SELECT sum(v) / 7, sum(k) / 7, sum(CASE WHEN k > 0 THEN 1 ELSE 0 END) / 2 FROM c;
 
@@ -64,7 +64,7 @@ SELECT to_date('05 Mar 2024', 'DD Mon YYYY'), to_date('202403', 'YYYYMM'), make_
 
 -- Text.
 -- duckdb: SELECT '2024-02-29 12:30:45.123456', 'at 2024-02-29 12:30:45+00', '1', '1e+100', '1 day 02:00:00'
-SELECT moment::text, 'at ' || instant, 1::float::text, 1e100::text, interval '1 day 2 hours'::text FROM types WHERE id = 1;
+SELECT moment::text, 'at ' || instant, 1::float::text, 1e100::float::text, interval '1 day 2 hours'::text FROM types WHERE id = 1;
 -- duckdb: SELECT s LIKE 'a%' OR s LIKE '_ee', s = 'a%', s <> 'ant' FROM a
 SELECT s SIMILAR TO 'a%|_ee', s LIKE 'a!%' ESCAPE '!', s NOT SIMILAR TO 'b.e|[^b-z](n|m)t' FROM a;
 

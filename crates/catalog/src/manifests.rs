@@ -92,10 +92,10 @@ pub struct ColumnRule {
 /// What a `numeric` column does with a value that has more decimals than the column's type.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Rounding {
-    /// Its type tells. That of a plain `numeric` refuses the value, and any other rounds it.
+    /// Its type tells. That which earlier versions gave a plain `numeric` refuses the value.
     #[default]
     ByType,
-    /// Nobody declared its scale, so it refuses the value.
+    /// Nobody declared its scale, so it refuses the value. Such a column is now made a plain `numeric`.
     Never,
     /// To a declared scale that its type does not show.
     To(i8),

@@ -67,7 +67,7 @@ use transaction::{Provisional, Transaction};
 pub use transaction::{Remains, lost_transaction};
 use upkeep::{INCOMPLETE_TABLES, Upkeep};
 use variables::Variables;
-pub use variables::is_variable;
+pub use variables::{ArrowNumeric, is_variable};
 use writes::Unrecorded;
 
 use crate::memory::Meter;

@@ -12,9 +12,9 @@ mod floats;
 mod integers;
 mod intervals;
 mod moments;
+mod numerics;
 mod percentile;
 mod texts;
-mod wide;
 
 use std::sync::{Arc, LazyLock};
 
@@ -36,10 +36,12 @@ use self::floats::FloatSum;
 use self::integers::IntegerSum;
 use self::intervals::IntervalSum;
 use self::moments::{Moments, Statistic};
+use self::numerics::NumericSum;
 use self::texts::Texts;
-use self::wide::WideSum;
 use crate::functions::time::INTERVAL;
-use crate::functions::{QUOTIENT_SCALE, inexact_type, numeric_type};
+use crate::functions::{
+    PROVISIONAL_NUMERIC, is_fraction, is_number, is_plain_numeric, numeric_type, plain_numeric,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Kind {
@@ -73,6 +75,11 @@ const DEFINITIONS: &[(&[&str], Kind)] = &[
     (&["var_pop", "var_population"], Kind::Of(Statistic::Variance)),
     (&["stddev", "stddev_samp"], Kind::Of(Statistic::SampleDeviation)),
     (&["stddev_pop"], Kind::Of(Statistic::Deviation)),
+    (&["avg_numeric"], Kind::Average),
+    (&["var_numeric"], Kind::Of(Statistic::SampleVariance)),
+    (&["var_pop_numeric"], Kind::Of(Statistic::Variance)),
+    (&["stddev_numeric"], Kind::Of(Statistic::SampleDeviation)),
+    (&["stddev_pop_numeric"], Kind::Of(Statistic::Deviation)),
     (&["covar_samp", "covar"], Kind::Of(Statistic::SampleCovariance)),
     (&["covar_pop"], Kind::Of(Statistic::Covariance)),
     (&["corr"], Kind::Of(Statistic::Correlation)),
@@ -92,6 +99,16 @@ pub static MIN_FLOAT: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFI
 pub static MAX_FLOAT: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[3]));
 pub static SUM_REAL: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[4]));
 pub static COUNT_TEXTS: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[5]));
+
+/// Ends the name of an aggregate whose result is a plain `numeric`. The planner knows it by the name
+/// without, which has the provisional type.
+const OF_NUMERICS: &str = "_numeric";
+
+/// What typing puts in the place of this aggregate, if its argument is an exact number.
+pub fn of_exact_numbers(name: &str) -> Option<Arc<AggregateUDF>> {
+    let is_meant = |own: &&(&[&str], Kind)| own.0[0].strip_suffix(OF_NUMERICS) == Some(name);
+    DEFINITIONS.iter().find(is_meant).copied().map(define)
+}
 
 pub fn all() -> impl Iterator<Item = Arc<AggregateUDF>> {
     DEFINITIONS.iter().copied().map(define).chain(percentile::all())
@@ -123,10 +140,19 @@ struct Exactly {
     signature: Signature,
 }
 
+/// Whether it is a `numeric` of more than 128 bits.
+fn is_long(data_type: &DataType) -> bool {
+    is_plain_numeric(data_type) || matches!(data_type, DataType::Decimal256(..))
+}
+
 /// Evaluates `$body` with `$total` as the [`Total`] for this aggregate of this type.
 macro_rules! with_total {
     ($kind:expr, $input:expr, $total:ident => $body:expr) => {
         match ($kind, $input) {
+            (Kind::Of(_), long) if is_long(long) => {
+                type $total = NumericSum<true>;
+                $body
+            }
             (Kind::Of(_), _) => {
                 type $total = Moments;
                 $body
@@ -147,8 +173,8 @@ macro_rules! with_total {
                 type $total = Texts;
                 $body
             }
-            (_, DataType::Decimal256(..)) => {
-                type $total = WideSum;
+            (_, long) if is_long(long) => {
+                type $total = NumericSum<false>;
                 $body
             }
             (_, DataType::Decimal128(digits, _)) if *digits > integers::SAFE_DIGITS => {
@@ -197,14 +223,12 @@ impl AggregateUDFImpl for Exactly {
         use DataType::*;
         // Typing lets only a quoted constant become a number.
         let is_number = |data_type: &DataType| {
-            data_type.is_numeric() || data_type.is_null() || data_type.is_string()
+            is_number(data_type) || data_type.is_null() || data_type.is_string()
         };
         Ok(match (self.kind, types) {
             (_, [Dictionary(_, values)]) => return self.coerce_types(std::slice::from_ref(values)),
             (Kind::Of(statistic), [exact])
-                if statistic.arguments() == 1
-                    && matches!(numeric_type(exact), Decimal128(..))
-                    && (exact.is_integer() || exact.is_decimal()) =>
+                if statistic.arguments() == 1 && (exact.is_integer() || is_fraction(exact)) =>
             {
                 vec![if exact.is_signed_integer() { Int64 } else { numeric_type(exact) }]
             }
@@ -232,22 +256,24 @@ impl AggregateUDFImpl for Exactly {
             }
             (_, [whole]) if whole.is_integer() || whole.is_null() => vec![Int64],
             (_, [float]) if float.is_floating() => vec![Float64],
-            (_, [Decimal256(..)]) => types.to_vec(),
+            (_, [long]) if is_long(long) => types.to_vec(),
             _ => return plan_err!("no function matches the arguments of {}", self.name),
         })
     }
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
         Ok(match (self.kind, &types[0]) {
-            (Kind::Average | Kind::Of(_), DataType::Decimal128(..) | DataType::Int64) => {
-                inexact_type(types)
-            }
-            (Kind::Average, DataType::Decimal256(_, scale)) => {
-                DataType::Decimal256(76, QUOTIENT_SCALE.max(*scale))
+            (Kind::Average | Kind::Of(_), exact) if exact.is_integer() || is_fraction(exact) => {
+                if self.name.ends_with(OF_NUMERICS) {
+                    plain_numeric()
+                } else {
+                    PROVISIONAL_NUMERIC
+                }
             }
             (Kind::CountPairs, _) => DataType::UInt64,
             (Kind::CountTexts, _) => DataType::Int64,
             (Kind::SumReal, _) => DataType::Float32,
+            (_, plain) if is_plain_numeric(plain) => plain_numeric(),
             (_, DataType::Decimal256(_, scale)) => DataType::Decimal256(76, *scale),
             (_, DataType::Decimal128(_, scale)) => DataType::Decimal128(38, *scale),
             (Kind::Least | Kind::Greatest | Kind::Xor, own) => own.clone(),

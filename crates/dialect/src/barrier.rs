@@ -14,7 +14,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
 use pivotwell_protocol::{Error, QueryId, SqlState};
 
 use crate::algebra::{any_node, contains, mentions};
-use crate::functions::{as_cast, numeric_type};
+use crate::functions::{as_cast, is_plain_numeric, numeric_type};
 use crate::typing::input_schema;
 
 pub const MARK: &str = "__barrier_";
@@ -92,6 +92,7 @@ fn widens(from: &DataType, to: &DataType) -> bool {
                 && i16::from(*more) - i16::from(*finer) >= i16::from(*digits) - i16::from(*scale)
         }
         (_, DataType::Decimal128(..)) if from.is_integer() => widens(&numeric_type(from), to),
+        _ if is_plain_numeric(to) => from.is_integer() || from.is_decimal(),
         (_, DataType::Float64) => from.is_integer() || from.is_floating(),
         _ if to.is_signed_integer() => {
             from.is_integer() && from.primitive_width() < to.primitive_width()

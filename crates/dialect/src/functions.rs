@@ -12,6 +12,7 @@ mod decimal;
 mod json;
 mod kinds;
 mod math;
+mod number;
 mod numeric;
 mod order;
 mod padded;
@@ -45,19 +46,21 @@ pub use self::arrays::{
 };
 pub use self::bytes::{BYTE_LENGTH, TO_BYTEA, TO_UUID, UUID, is_bytea, read_bytea};
 pub use self::casts::{
-    TO_NUMBER, TO_NUMERIC, TRY_NUMBER, as_cast, float_digits, numeric_type, read_decimal,
-    to_number,
+    TO_NUMBER, TO_NUMERIC, TRY_NUMBER, as_cast, digits_of, fitting_type, numeric_type, to_number,
 };
 pub use self::clock::{STATEMENT_TIMESTAMP, instant};
 pub use self::constraints::{CHECK_UNIQUE, FIT_LENGTH, FIT_SCALE};
 pub use self::conversion::{TO_TEXT, float_text, prints_differently};
-pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS, QUOTIENT_SCALE, UNCONSTRAINED};
+pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS};
 pub use self::json::{JSON_SCALAR, Json, TO_JSON};
 pub use self::kinds::{ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, ITEMS, Kind, OF_KIND};
 pub use self::math::{of_decimals, of_double, rounded_type};
+pub use self::number::{
+    Number, Numbers, PROVISIONAL_NUMERIC, holds_plain_numeric, is_fraction, is_number,
+    is_plain_numeric, plain_numeric, plain_numerics, provisional_type,
+};
 pub use self::numeric::{
-    ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, QUOTIENT_TEXT, REMAINDER, SUBTRACT, inexact_type,
-    lost_float,
+    ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, REMAINDER, SUBTRACT, lost_float,
 };
 pub use self::order::{KEYED, OF_KEYED, ORDER_KEY, is_equal_by_key, is_ordered_by_key};
 pub use self::padded::{
@@ -88,7 +91,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         .chain(regex::ALL)
         .chain(strings::ALL)
         .chain([&UNTYPED, &TO_CHARACTER]);
-    let all = all.chain([&AVERAGE, &LISTS, &FIRST_BYTES, &WITH_SPACES, &LONG_NUMBER, &TO_VARYING]);
+    let all = all.chain([&PROVISIONAL, &LISTS, &FIRST_BYTES, &WITH_SPACES, &TO_VARYING]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())
         .chain(clock::all())
@@ -188,21 +191,25 @@ pub static UNTYPED: Function = LazyLock::new(|| {
     )
 });
 
-/// `__average(average, sum, count)` is the first of these. It is in no finished plan.
-pub static AVERAGE: Function = LazyLock::new(|| {
-    define("__average", as_given, |types| Ok(types[0].clone()), |args, _| Ok(args[0].clone()))
+/// `__provisional(value)` is `value`, with the [type](provisional_type) that the planner can compute with.
+/// It is in no finished plan.
+pub static PROVISIONAL: Function = LazyLock::new(|| {
+    let returns = |types: &[DataType]| Ok(provisional_type(&types[0]));
+    define("__provisional", as_given, returns, |_, _| plan_err!("a value has no final type"))
 });
+
+/// A cast for a plan as written.
+pub fn written_cast(value: Expr, to: DataType) -> Expr {
+    match holds_plain_numeric(&to) {
+        true => PROVISIONAL.call(vec![datafusion::logical_expr::cast(value, to)]),
+        false => datafusion::logical_expr::cast(value, to),
+    }
+}
 
 /// `__lists(value)` is `value`, which was written `[[…], …]`. PostgreSQL lacks that spelling, so it can
 /// only mean a list of lists.
 pub static LISTS: Function = LazyLock::new(|| {
     define("__lists", as_given, |types| Ok(types[0].clone()), |args, _| Ok(args[0].clone()))
-});
-
-/// `__long_number(digits)` is a constant that no `numeric` holds. It is in no finished plan.
-pub static LONG_NUMBER: Function = LazyLock::new(|| {
-    let returns = |_: &[DataType]| Ok(DataType::Float64);
-    define("__long_number", as_given, returns, |_, _| plan_err!("a constant was not read"))
 });
 
 /// `to_char` with one of PostgreSQL's templates. Typing leaves only numbers to it.

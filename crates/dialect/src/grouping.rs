@@ -135,7 +135,8 @@ fn distinct_values(calls: &[AggregateFunction]) -> Option<Vec<Expr>> {
         }
     }
     let adds_nulls = values.len() > 1 || distinct().any(|call| call.params.filter.is_some());
-    let ignore_nulls = ["count", "sum", "sum_bigint", "sum_real", "avg", "min", "max"];
+    let ignore_nulls =
+        ["count", "sum", "sum_bigint", "sum_real", "avg", "avg_numeric", "min", "max"];
     let safe = !adds_nulls || distinct().all(|call| ignore_nulls.contains(&call.func.name()));
     Some(values).filter(|values| safe && (1..=MOST_VALUES).contains(&values.len()))
 }

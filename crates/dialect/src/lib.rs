@@ -45,9 +45,10 @@ pub use algebra::values;
 pub use empty::assume_empty;
 pub use error::{raise, to_error};
 pub use functions::{
-    CHECK_UNIQUE, FIT_LENGTH, FIT_SCALE, Json, Kind, TO_CHARACTER, TO_VARYING, UNCONSTRAINED, UUID,
-    array_items, as_cast, float_text, is_internal, is_row, is_varying, operator_of, padded,
-    padded_width, print, quote_name, read_bytea, varying,
+    CHECK_UNIQUE, FIT_LENGTH, FIT_SCALE, Json, Kind, PROVISIONAL_NUMERIC, TO_CHARACTER, TO_VARYING,
+    UUID, array_items, as_cast, float_text, holds_plain_numeric, is_internal, is_number,
+    is_plain_numeric, is_row, is_varying, operator_of, padded, padded_width, plain_numeric, print,
+    provisional_type, quote_name, read_bytea, varying, written_cast,
 };
 pub use limits::check_length;
 pub use local_time::{

@@ -168,8 +168,8 @@ async fn float_sums_are_exact_in_groups_totals_and_windows() {
 
 #[tokio::test]
 async fn quotients_are_rounded_where_postgresql_rounds_them() {
-    let row = "0.66666666666666666667,-0.66666666666666666667,2.50000000000000000000";
-    assert_eq!(run("SELECT 2.0 / 3, -2 / 3.00, avg(v * 1.0) FROM a").await.unwrap(), [row]);
+    let row = "0.66666666666666666667,-0.66666666666666666667,2.5000000000000000";
+    assert_eq!(run("SELECT 2.0 / 3, -2 / 3.00, avg(v * 1.0)::text FROM a").await.unwrap(), [row]);
 }
 
 #[tokio::test]

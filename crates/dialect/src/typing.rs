@@ -10,7 +10,6 @@ mod expr;
 mod floats;
 mod implicit;
 mod keys;
-mod long;
 mod math;
 mod numbers;
 mod order;
@@ -43,24 +42,23 @@ pub use self::numbers::is_integer_series;
 pub use self::parameters::ParameterTypes;
 pub use self::text::{with_own_spaces, with_spaces};
 pub use self::unify::common_type;
-pub use self::zeros::spell_out_averages;
 use crate::algebra::{columns, contains, map_exprs, map_inputs, project, refresh, take};
-use crate::functions::{NAMED_CAST, OF_KIND, UNTYPED, failure};
+use crate::functions::{NAMED_CAST, OF_KIND, PROVISIONAL, UNTYPED, failure};
 use crate::local_time::read_instants;
 use crate::simplify::Simplifier;
 use crate::subquery::{is_outer, is_subquery, may_be_lateral};
 
 pub fn resolve(plan: LogicalPlan, simplifier: &Simplifier) -> Result<LogicalPlan> {
-    let mut typing = Typing { scopes: vec![], subqueries: 0, simplifier, parameters: None };
+    let mut typing = Typing { keeps_zeros: zeros::can_show(&plan), ..Typing::new(simplifier) };
     typing.plan(plan).and_then(read_instants)
 }
 
 /// As far as the plan can be typed without their values.
 pub fn of_parameters(plan: LogicalPlan, simplifier: &Simplifier) -> ParameterTypes {
     let parameters = Some(ParameterTypes::default());
-    let mut typing = Typing { scopes: vec![], subqueries: 0, simplifier, parameters };
+    let mut typing = Typing { parameters, ..Typing::new(simplifier) };
     let _ = typing.plan(plan);
-    typing.parameters.unwrap_or_default()
+    typing.parameters.unwrap_or_default().provisional()
 }
 
 /// The final type of an expression that reads no column and no subquery.
@@ -69,9 +67,7 @@ pub fn type_of_constant(constant: Expr) -> Result<DataType> {
         Simplifier::new(Arc::default(), pivotwell_calendar::Zone::UTC, Default::default()),
         Arc::new(DFSchema::empty()),
     );
-    let mut typing =
-        Typing { scopes: vec![], subqueries: 0, simplifier: &simplifier, parameters: None };
-    typing.expr(constant, &schema)?.get_type(&schema)
+    Typing::new(&simplifier).expr(constant, &schema)?.get_type(&schema)
 }
 
 /// The type that a column of a plan as written will have, as far as that can be told by itself.
@@ -116,9 +112,15 @@ struct Typing<'a> {
     simplifier: &'a Simplifier,
     /// What has been found so far, if the plan is typed only to learn that.
     parameters: Option<ParameterTypes>,
+    /// Whether `numeric`s of different scales each keep their own where they meet in a column.
+    keeps_zeros: bool,
 }
 
-impl Typing<'_> {
+impl<'a> Typing<'a> {
+    fn new(simplifier: &'a Simplifier) -> Self {
+        Self { scopes: vec![], subqueries: 0, simplifier, parameters: None, keeps_zeros: false }
+    }
+
     #[recursive::recursive]
     fn plan(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let plan = match plan {
@@ -143,15 +145,21 @@ impl Typing<'_> {
         }
         let typed = match plan {
             LogicalPlan::TableScan(_) => self.exprs(plan).and_then(time::read_as_intervals),
-            LogicalPlan::Union(node) => sets::union_all(node),
+            LogicalPlan::Union(mut node) => {
+                if self.keeps_zeros {
+                    zeros::keep_in_columns(node.inputs.iter_mut().collect())?;
+                }
+                sets::union_all(node)
+            }
             LogicalPlan::Distinct(Distinct::All(input)) => sets::distinct(take(input)),
             LogicalPlan::Limit(node) => self.limit(node),
-            LogicalPlan::Values(node) => {
-                sets::values(node, |value| self.expr(value, &Arc::new(DFSchema::empty())))
-            }
+            LogicalPlan::Values(node) => sets::values(node, self.keeps_zeros, |value| {
+                self.expr(value, &Arc::new(DFSchema::empty()))
+            }),
             LogicalPlan::Aggregate(_) => order::sort_distinct(self.exprs(order::imply(plan)?)?),
-            LogicalPlan::Window(_) => {
-                let own = columns(refresh(plan.clone())?.schema());
+            LogicalPlan::Window(ref node) => {
+                let (mut own, all) = (columns(node.input.schema()), columns(&node.schema));
+                own.extend_from_slice(&all[all.len() - node.window_expr.len()..]);
                 let typed = keys::plan(self.exprs(order::imply(plan)?)?)?;
                 let has_grown = typed.schema().fields().len() > own.len();
                 return if has_grown { project(typed, own) } else { Ok(typed) };
@@ -189,6 +197,9 @@ impl Typing<'_> {
             if let Some(parameters) = &mut self.parameters {
                 parameters.unify_columns(&[join.left.clone(), join.right.clone()]);
             }
+            if self.keeps_zeros {
+                zeros::keep_in_columns(vec![&mut join.left, &mut join.right])?;
+            }
             return sets::intersect_or_except(join);
         }
         let keys = join.on.drain(..).map(|(left, right)| binary_expr(left, Operator::Eq, right));
@@ -219,13 +230,11 @@ impl Typing<'_> {
     }
 
     fn expr(&mut self, expr: Expr, schema: &DFSchemaRef) -> Result<Expr> {
-        let expr =
-            zeros::print_branches(expr, schema, |it| self.expr(it, schema)?.get_type(schema))?;
         let typed = expr.transform_up(|part| match self.parameters {
             None => self.part(part, schema).map(Transformed::yes),
             Some(_) => Ok(Transformed::yes(self.part_with_parameters(part, schema))),
         });
-        long::alone(typed?.data)
+        Ok(typed?.data)
     }
 
     /// What cannot be typed without values counts as NULL, so that the rest of the plan still is.
@@ -284,8 +293,8 @@ impl Typing<'_> {
         if let Expr::Alias(alias) = expr {
             return Ok(*alias.expr);
         }
-        Ok(match long::operands(expr, schema)? {
-            constant if is_quoted(&constant) || long::digits_of(&constant).is_some() => constant,
+        Ok(match expr {
+            constant if is_quoted(&constant) => constant,
             Expr::Column(column) => schema.qualified_field_from_column(&column)?.into(),
             Expr::OuterReferenceColumn(field, column) => self.outer(field, column)?,
             Expr::Literal(value, _) => numbers::constant(value)?,
@@ -305,7 +314,7 @@ impl Typing<'_> {
                 Expr::SetComparison(test)
             }
             Expr::ScalarFunction(mut call)
-                if [&*NAMED_CAST, &*UNTYPED, &*OF_KIND].contains(&&call.func) =>
+                if [&*NAMED_CAST, &UNTYPED, &OF_KIND, &PROVISIONAL].contains(&&call.func) =>
             {
                 call.args.swap_remove(0)
             }
@@ -314,6 +323,9 @@ impl Typing<'_> {
                     && matches!(call.fun.name(), "lag" | "lead" | "nth_value")
                 {
                     self.check_offset(call, schema)?;
+                }
+                if self.keeps_zeros {
+                    zeros::keep_in_choice(&mut other, schema)?;
                 }
                 text::with_characters(other, schema, |it| {
                     keys::expr(expr::typed(it, schema)?, schema)

@@ -7,6 +7,8 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, FieldRef, SchemaRef};
 use arrow::error::ArrowError;
 
+use crate::numerics::is_plain_numeric;
+
 /// A batch that keeps its count of rows even with no columns.
 pub fn batch_of(
     schema: SchemaRef,
@@ -35,14 +37,15 @@ pub fn is_json(data_type: &DataType) -> bool {
 }
 
 /// Applies `change` to `values`, and before that to every array inside them, at any depth. It may
-/// change their types. JSON counts as one value.
+/// change their types. JSON counts as one value, and so does a plain `numeric`.
 pub fn change_deeply<E: From<ArrowError>>(
     values: &ArrayRef,
     change: &impl Fn(ArrayRef) -> Result<ArrayRef, E>,
 ) -> Result<ArrayRef, E> {
     use DataType::*;
     let own = values.data_type();
-    if is_json(own) || !(own.is_nested() || matches!(own, Dictionary(..))) {
+    if is_json(own) || is_plain_numeric(own) || !(own.is_nested() || matches!(own, Dictionary(..)))
+    {
         return change(values.clone());
     }
     let data = values.to_data();

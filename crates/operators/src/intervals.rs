@@ -19,6 +19,7 @@ use pivotwell_protocol::{Error, Failure};
 
 use crate::batch::{batch_of, cast_strictly, change_deeply, is_json};
 use crate::failure::raise;
+use crate::numerics::{USUAL_DECIMAL, as_decimals, is_plain_numeric};
 
 pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 const STORED: DataType = DataType::FixedSizeBinary(16);
@@ -73,6 +74,10 @@ fn portable(values: ArrayRef) -> Result<ArrayRef> {
         Time32(Second) => Time32(Millisecond),
         Date64 => Date32,
         own if is_json(own) => Utf8View,
+        own if is_plain_numeric(own) => {
+            return as_decimals(&values, &USUAL_DECIMAL)
+                .map_err(|error| raise(Failure::Query(error)));
+        }
         _ => return Ok(values),
     };
     Ok(cast_strictly(&values, &to)?)

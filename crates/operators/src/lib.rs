@@ -14,6 +14,7 @@ pub mod hash;
 mod intervals;
 pub mod join;
 pub mod kernels;
+pub mod numerics;
 pub mod pace;
 pub mod runtime_filter;
 pub mod scan;

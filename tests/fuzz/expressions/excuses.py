@@ -51,33 +51,6 @@ def _trailing_zeros(case: Case) -> bool:
     return case.each_row("numeric", lambda a, b: trimmed(a) == trimmed(b))
 
 
-_INEXACT = r" / |\b(numeric_)?(avg|stddev|var|sqrt|exp|ln|log|pow|to_number)\w*\(| \^ "
-_OF_NO_SCALE = r"(\)|col\([^()]*')::numeric(?!\()"
-
-
-def _last_decimal(case: Case) -> bool:
-    """Past the 20th decimal, or past the 16th digit if an operand had no stated scale."""
-    has_lost_scale = len(re.findall(_INEXACT, case.sql)) > 1 or re.search(_OF_NO_SCALE, case.sql)
-
-    is_power = re.search(r"(exp|pow|power)\(| \^ ", case.form.sql)
-
-    def rounds_alike(*texts: str) -> bool:
-        if not all(re.fullmatch(r"-?[\d.]+", text) for text in texts):
-            return False
-        ours, theirs = map(Fraction, texts)
-        share = (
-            10**-15
-            if has_lost_scale and re.search(_INEXACT, case.form.sql)
-            else 10**-28
-            if is_power
-            else 0
-        )
-        return abs(ours - theirs) <= max(Fraction(1, 10**20), abs(theirs) * Fraction(share))
-
-    can_round = re.search(f"{_INEXACT}| \\* |::numeric$", case.form.sql)
-    return bool(can_round) and case.each_row("numeric", rounds_alike)
-
-
 def _exact_sums(case: Case) -> bool:
     """Ours must be the exact result."""
     name = re.match(r"(sum|avg|stddev|var|covar|corr|regr_)\w*", case.form.sql)
@@ -119,12 +92,6 @@ def _equal_zeros(case: Case) -> bool:
     )
 
 
-def _overflow_within(case: Case) -> bool:
-    """Ours must be the value of the formula in 64 bits."""
-    overflows = re.fullmatch("(integer|smallint) out of range", case.theirs.message)
-    return bool(overflows) and case.is_as(re.sub(r"::int[24]\b(?!\[)", "::int8", case.sql))
-
-
 def _harmless_extension(case: Case) -> bool:
     is_extreme = re.match(
         r"function (min|max)\((boolean|bytea|uuid)\) does not", case.theirs.message
@@ -135,14 +102,6 @@ def _harmless_extension(case: Case) -> bool:
         or is_plus
         or ("SELECT NULL AS" in case.sql and case.theirs.state == "42804")
     )
-
-
-def _size_of_numeric(case: Case) -> bool:
-    def is_same(*texts: str) -> bool:
-        ours, theirs = (text.removesuffix(" bytes") for text in texts)
-        return " " not in ours + theirs and math.isclose(float(ours), float(theirs), rel_tol=1e-15)
-
-    return case.form.sql.startswith("pg_size_pretty(") and case.each_row("text", is_same)
 
 
 def _text_types(case: Case) -> bool:
@@ -248,9 +207,6 @@ EXCUSES: dict[str, Callable[[Case], bool]] = {
     "tell every microsecond apart": _julian_decimals,
     "read from the text of any timestamp": _time_of_a_timestamp,
     "Of equal intervals": _equal_intervals,
-    "has room for 20 decimals": _last_decimal,
-    "trailing zeros can differ": _size_of_numeric,
-    "overflows only inside a formula": _overflow_within,
     "PostgreSQL rounds at each row": _exact_sums,
     "`cbrt` is correctly rounded": _cube_root,
     "also take booleans, bytes and UUIDs": _harmless_extension,

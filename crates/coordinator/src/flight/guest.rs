@@ -18,7 +18,8 @@ use super::pass::Carried;
 use super::results::Delivery;
 use crate::door::Seat;
 use crate::session::{
-    Account, Activity, Done, Interrupt, LatestQuery, Outcome, Parameter, Session, lost_transaction,
+    Account, Activity, ArrowNumeric, Done, Interrupt, LatestQuery, Outcome, Parameter, Session,
+    lost_transaction,
 };
 
 pub struct Guest {
@@ -33,7 +34,7 @@ pub struct Guest {
     /// Names its transactions to clients, and so tells them from those of a session that is gone.
     id: u64,
     /// As the last call left them.
-    left: Mutex<(Carried, Tables)>,
+    left: Mutex<(Carried, Tables, ArrowNumeric)>,
     /// The value that each variable last had in a header.
     headers: Mutex<HashMap<String, String>>,
     /// The tokens that have been found good on this connection.
@@ -63,7 +64,8 @@ impl DerefMut for Turn {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        *self.guest.left.lock() = (Carried::of(self, self.guest.id), self.tables().clone());
+        *self.guest.left.lock() =
+            (Carried::of(self, self.guest.id), self.tables().clone(), self.arrow_numeric());
     }
 }
 
@@ -81,7 +83,11 @@ impl Guest {
         let mut session = Session::new(engine.clone(), identity.clone(), at_startup)?;
         let id = carried.transaction.as_ref().map_or_else(rand::random, |(id, _)| *id);
         carried.restore(&mut session)?;
-        let left = Mutex::new((Carried::of(&session, id), session.tables().clone()));
+        let left = Mutex::new((
+            Carried::of(&session, id),
+            session.tables().clone(),
+            session.arrow_numeric(),
+        ));
         let account = session.account().clone();
         let (activity, session) = (session.activity().clone(), Arc::new(session.into()));
         engine.metrics.connections.inc();
@@ -126,6 +132,10 @@ impl Guest {
     /// With the changes of its open transaction.
     pub fn tables(&self) -> Tables {
         self.left.lock().1.clone()
+    }
+
+    pub fn arrow_numeric(&self) -> ArrowNumeric {
+        self.left.lock().2
     }
 
     pub fn transaction_id(&self) -> String {
@@ -268,7 +278,14 @@ impl Guest {
             let resumed = session.resume(query, Rows(rows), is_counted).await;
             let answer = resumed.inspect_err(|_| interrupt.end())?;
             Ok(results
-                .add(session.identity(), session.meter().clone(), answer, interrupt, rows)
+                .add(
+                    session.identity(),
+                    session.meter().clone(),
+                    answer,
+                    interrupt,
+                    rows,
+                    session.arrow_numeric(),
+                )
                 .await)
         });
         resuming.await.map_err(Error::internal)?

@@ -15,6 +15,7 @@ use pivotwell_protocol::{Error, Identity, Result};
 use pivotwell_sql::tables::Tables;
 
 use super::pages::client_schema;
+use crate::session::ArrowNumeric;
 use crate::session::Engine;
 
 const TABLE: &str = "TABLE";
@@ -24,6 +25,7 @@ pub async fn answer(
     engine: &Arc<Engine>,
     tables: &Tables,
     reader: &Identity,
+    numeric: ArrowNumeric,
     command: Command,
 ) -> Result<RecordBatch> {
     let batch = match command {
@@ -46,7 +48,7 @@ pub async fn answer(
             let mut rows = command.into_builder();
             for it in engine.relations(tables, reader).await? {
                 let (kind, columns) = (if it.is_view { VIEW } else { TABLE }, &it.columns);
-                rows.append(CATALOG, it.schema, it.name, kind, &client_schema(columns))
+                rows.append(CATALOG, it.schema, it.name, kind, &client_schema(columns, numeric))
                     .map_err(Error::internal)?;
             }
             rows.build()

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayData, IntervalMonthDayNanoArray, RecordBatch};
+use arrow::array::{Array, ArrayData, ArrayRef, IntervalMonthDayNanoArray, RecordBatch};
 use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, Schema, SchemaRef};
 use arrow::error::ArrowError;
@@ -14,12 +14,15 @@ use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteContext, I
 use arrow_flight::utils::flight_data_to_arrow_batch;
 use arrow_flight::{FlightData, IpcMessage, SchemaAsIpc};
 use bytes::Bytes;
-use pivotwell_operators::batch::is_json;
+use pivotwell_dialect::{raise, to_error};
+use pivotwell_operators::batch::{batch_of, change_deeply, is_json};
 use pivotwell_operators::exchange::retyped;
+use pivotwell_operators::numerics::{as_decimals, is_plain_numeric};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use crate::blocking::blocking;
 use crate::memory::{Held, Meter};
+use crate::session::ArrowNumeric;
 
 /// gRPC clients take 4 MiB unless they are told otherwise.
 const MAX_PAGE_BYTES: usize = 3 << 20;
@@ -51,24 +54,26 @@ impl Page {
 }
 
 /// The columns as the client gets them.
-pub fn client_schema(schema: &Schema) -> SchemaRef {
-    let column = |field: &FieldRef| Field::new(field.name(), plain(field.data_type()), true);
+pub fn client_schema(schema: &Schema, numeric: ArrowNumeric) -> SchemaRef {
+    let column =
+        |field: &FieldRef| Field::new(field.name(), plain(field.data_type(), numeric), true);
     Arc::new(Schema::new(schema.fields().iter().map(column).collect::<Vec<_>>()))
 }
 
-fn plain(data_type: &DataType) -> DataType {
+fn plain(data_type: &DataType, numeric: ArrowNumeric) -> DataType {
     use DataType::*;
     // Arrow's cast cannot unwrap JSON that is inside another value.
     let inner = |it: &FieldRef| match it.data_type() {
         own if is_json(own) => it.clone(),
-        own => Arc::new((**it).clone().with_data_type(plain(own))),
+        own => Arc::new((**it).clone().with_data_type(plain(own, numeric))),
     };
     match data_type {
         Utf8View => Utf8,
         _ if is_json(data_type) => Utf8,
+        _ if is_plain_numeric(data_type) => numeric.data_type(),
         BinaryView => Binary,
-        Dictionary(_, values) => plain(values),
-        RunEndEncoded(_, values) => plain(values.data_type()),
+        Dictionary(_, values) => plain(values, numeric),
+        RunEndEncoded(_, values) => plain(values.data_type(), numeric),
         List(field) | ListView(field) => List(inner(field)),
         LargeList(field) | LargeListView(field) => LargeList(inner(field)),
         FixedSizeList(field, size) => FixedSizeList(inner(field), *size),
@@ -79,11 +84,21 @@ fn plain(data_type: &DataType) -> DataType {
 }
 
 /// The rows of `batches`, in order, with the columns of `schema`. Several calls may run at once.
-pub async fn paginate(batches: Vec<OfSlice>, schema: SchemaRef, meter: Meter) -> Result<Vec<Page>> {
+pub async fn paginate(
+    batches: Vec<OfSlice>,
+    schema: SchemaRef,
+    numeric: ArrowNumeric,
+    meter: Meter,
+) -> Result<Vec<Page>> {
     let bytes: usize = batches.iter().map(|(_, batch)| batch.get_array_memory_size()).sum();
     let encode = move || {
         let mut pages = Vec::new();
-        for batch in gather(&batches, &schema).map_err(Error::internal)? {
+        let batches = batches
+            .iter()
+            .map(|(slice, batch)| Ok((*slice, with_decimals(batch, &numeric.data_type())?)));
+        for batch in
+            gather(&batches.collect::<Result<Vec<_>>>()?, &schema).map_err(Error::internal)?
+        {
             batch.columns().iter().try_for_each(|column| check_intervals(&column.to_data()))?;
             halve(&batch, &mut pages)?;
         }
@@ -95,6 +110,20 @@ pub async fn paginate(batches: Vec<OfSlice>, schema: SchemaRef, meter: Meter) ->
             None => blocking(move || meter.convert(encode)).await?,
         };
     Ok(pages.into_iter().map(|page| Page { _held: Some(held.clone()), ..page }).collect())
+}
+
+/// With each plain `numeric` as this type.
+fn with_decimals(batch: &RecordBatch, to: &DataType) -> Result<RecordBatch> {
+    let change = |part: ArrayRef| match is_plain_numeric(part.data_type()) && to.is_decimal() {
+        true => as_decimals(&part, to).map_err(raise),
+        false => Ok(part),
+    };
+    let columns = batch.columns().iter().map(|column| {
+        let values = change_deeply(column, &change).map_err(to_error)?;
+        Ok((Field::new("", values.data_type().clone(), true), values))
+    });
+    let (fields, columns): (Vec<_>, _) = columns.collect::<Result<_>>()?;
+    batch_of(Schema::new(fields).into(), columns, batch.num_rows()).map_err(Error::internal)
 }
 
 /// Hours beyond Arrow's 292 years are held as days, and noted in the nanoseconds. A client would take
@@ -198,9 +227,14 @@ mod tests {
         let texts = Arc::new(StringViewArray::from_iter_values(["a", "b"]));
         let batch = RecordBatch::try_from_iter([("a", texts as ArrayRef)]).unwrap();
         let batches = [4, 4, 6].map(|end| (Some(end), batch.clone()));
-        let pages = paginate(batches.into(), client_schema(&batch.schema()), Meter::default())
-            .await
-            .unwrap();
+        let pages = paginate(
+            batches.into(),
+            client_schema(&batch.schema(), ArrowNumeric::default()),
+            ArrowNumeric::default(),
+            Meter::default(),
+        )
+        .await
+        .unwrap();
         assert_eq!(pages.iter().map(|page| page.rows).collect::<Vec<_>>(), [4, 2]);
     }
 
@@ -211,8 +245,11 @@ mod tests {
         let lists =
             ListArray::new(element, OffsetBuffer::from_lengths([2; 5000]), Arc::new(texts), None);
         let batch = RecordBatch::try_from_iter([("a", Arc::new(lists) as ArrayRef)]).unwrap();
-        let schema = client_schema(&batch.schema());
-        let pages = paginate(vec![(None, batch)], schema, Meter::default()).await.unwrap();
+        let schema = client_schema(&batch.schema(), ArrowNumeric::default());
+        let pages =
+            paginate(vec![(None, batch)], schema, ArrowNumeric::default(), Meter::default())
+                .await
+                .unwrap();
         assert_eq!(pages.iter().map(|page| page.rows).collect::<Vec<_>>(), [1250; 4]);
         assert!(pages.iter().all(|page| page.message.data_body.len() < MAX_PAGE_BYTES));
     }

@@ -96,8 +96,11 @@ impl Prepared {
         let parameters = Schema::new(fields.collect::<Vec<_>>());
         Ok(ActionCreatePreparedStatementResult {
             prepared_statement_handle: self.handle(),
-            dataset_schema: schema_bytes(&client_schema(&columns.unwrap_or(no_columns())))?,
-            parameter_schema: schema_bytes(&client_schema(&parameters))?,
+            dataset_schema: schema_bytes(&client_schema(
+                &columns.unwrap_or(no_columns()),
+                guest.arrow_numeric(),
+            ))?,
+            parameter_schema: schema_bytes(&client_schema(&parameters, Default::default()))?,
         })
     }
 }

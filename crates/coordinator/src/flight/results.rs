@@ -16,6 +16,7 @@ use arrow_flight::FlightData;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use pivotwell_dialect::holds_plain_numeric;
 use pivotwell_protocol::{Error, Identity, Owner, Result, SqlState};
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
@@ -26,7 +27,7 @@ use super::pages::{Page, client_schema, paginate};
 use crate::clock;
 use crate::driver::Receipts;
 use crate::memory::Meter;
-use crate::session::{Answer, Interrupt, unread};
+use crate::session::{Answer, ArrowNumeric, Interrupt, unread};
 use reading::Backlog;
 pub use reading::Confirmations;
 
@@ -82,10 +83,14 @@ impl Results {
         mut answer: Answer,
         interrupt: Interrupt,
         rows: u64,
+        numeric: ArrowNumeric,
     ) -> Arc<Delivery> {
         let (pages, coming) = mpsc::channel(1);
-        let schema = client_schema(answer.schema());
-        answer.prefer(&schema).await;
+        let schema = client_schema(answer.schema(), numeric);
+        // A plain `numeric` is converted with its page, where its error is the client's.
+        if !answer.schema().fields().iter().any(|it| holds_plain_numeric(it.data_type())) {
+            answer.prefer(&schema).await;
+        }
         let delivery = Arc::new(Delivery {
             id: answer.query().map_or_else(|| ResultId::Local(rand::random()), ResultId::Query),
             schema,
@@ -98,7 +103,7 @@ impl Results {
             reminded: AtomicBool::new(false),
             receipts: answer.receipts().await,
         });
-        self.tasks.spawn(delivery.pump(answer, meter, pages, self.shutdown.clone()));
+        self.tasks.spawn(delivery.pump(answer, numeric, meter, pages, self.shutdown.clone()));
         self.open.lock().insert(delivery.id, delivery.clone());
         self.renew(&delivery);
         delivery
@@ -179,6 +184,7 @@ impl Delivery {
     fn pump(
         &self,
         mut answer: Answer,
+        numeric: ArrowNumeric,
         meter: Meter,
         pages: mpsc::Sender<Next>,
         shutdown: CancellationToken,
@@ -197,7 +203,7 @@ impl Delivery {
                 });
                 let groups = batches.boxed().try_ready_chunks(BATCHES_A_TASK).map_err(|it| it.1);
                 let encoding =
-                    groups.map_ok(|group| paginate(group, schema.clone(), meter.clone()));
+                    groups.map_ok(|group| paginate(group, schema.clone(), numeric, meter.clone()));
                 let mut encoded = pin!(encoding.try_buffered(TASKS_AT_ONCE));
                 while let Some(group) = encoded.try_next().await? {
                     begun.cancel();

@@ -68,7 +68,14 @@ impl Service {
                 let (results, identity) = (&self.server.results, &self.guest.identity);
                 Ok(Started::Rows(
                     results
-                        .add(identity, self.guest.account.meter.clone(), answer, interrupt, 0)
+                        .add(
+                            identity,
+                            self.guest.account.meter.clone(),
+                            answer,
+                            interrupt,
+                            0,
+                            self.guest.arrow_numeric(),
+                        )
                         .await,
                 ))
             }
@@ -93,8 +100,14 @@ impl Service {
 
     async fn browse(&self, command: Command) -> Result<RecordBatch> {
         self.server.engine.logins.current(&self.guest.identity).await?;
-        metadata::answer(&self.server.engine, &self.guest.tables(), &self.guest.identity, command)
-            .await
+        metadata::answer(
+            &self.server.engine,
+            &self.guest.tables(),
+            &self.guest.identity,
+            self.guest.arrow_numeric(),
+            command,
+        )
+        .await
     }
 
     async fn find(&self, position: Position) -> Result<Arc<Delivery>> {
@@ -179,7 +192,7 @@ impl Service {
             return schema_bytes(self.browse(command).await?.schema_ref());
         };
         let columns = self.guest.failing(prepared.describe(&self.guest).await).await?.columns;
-        schema_bytes(&client_schema(&columns.unwrap_or(no_columns())))
+        schema_bytes(&client_schema(&columns.unwrap_or(no_columns()), self.guest.arrow_numeric()))
     }
 
     async fn get(&self, ticket: Bytes) -> Result<Messages<FlightData>> {

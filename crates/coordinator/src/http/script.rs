@@ -140,7 +140,8 @@ async fn execute(session: &mut Session, script: &Script, events: &Events) -> Res
 /// Returns the answer's tag, and whether it has more rows than were sent.
 async fn send_rows(answer: &mut Answer, limit: u64, events: &Events) -> Result<(String, bool)> {
     let columns = answer.schema().fields().iter().map(|field| {
-        let (kind, numeric) = (postgres_type(field.data_type()), field.data_type().is_numeric());
+        let (kind, numeric) =
+            (postgres_type(field.data_type()), pivotwell_dialect::is_number(field.data_type()));
         json!({ "name": field.name(), "type": kind.name(), "numeric": numeric })
     });
     let columns: Vec<_> = columns.collect();

@@ -213,7 +213,7 @@ fn strings(array: &ArrayRef) -> Result<StringViewArray> {
 }
 
 fn decimal(array: &ArrayRef, binary: bool) -> Result<Writer> {
-    let has_no_scale = *array.data_type() == pivotwell_dialect::UNCONSTRAINED;
+    let has_no_scale = *array.data_type() == pivotwell_dialect::PROVISIONAL_NUMERIC;
     let write = move |unscaled: &str, scale, out: &mut Vec<u8>| {
         let start = out.len();
         text::decimal(unscaled, scale, out);
@@ -238,6 +238,13 @@ fn decimal(array: &ArrayRef, binary: bool) -> Result<Writer> {
         }),
         DataType::Decimal32(_, scale) | DataType::Decimal64(_, scale) => {
             decimal(&cast(array, &DataType::Decimal128(38, scale))?, binary)
+        }
+        DataType::Struct(_) => {
+            let texts = pivotwell_operators::numerics::texts(array)?;
+            Ok(Box::new(move |row, out| match binary {
+                true => numeric::encode(texts.value(row).as_bytes(), out),
+                false => out.extend_from_slice(texts.value(row).as_bytes()),
+            }))
         }
         _ => decimal(&cast(array, &DataType::Decimal128(38, 0))?, binary),
     }

@@ -90,6 +90,7 @@ pub fn postgres_type(data_type: &DataType) -> Type {
         Float16 | Float32 => Type::FLOAT4,
         Float64 => Type::FLOAT8,
         UInt64 | Decimal32(..) | Decimal64(..) | Decimal128(..) | Decimal256(..) => Type::NUMERIC,
+        _ if pivotwell_dialect::is_plain_numeric(data_type) => Type::NUMERIC,
         _ if *data_type == UUID => Type::UUID,
         _ if Json::of(data_type) == Some(Json::Text) => Type::JSON,
         _ if Json::of(data_type) == Some(Json::Binary) => Type::JSONB,
@@ -174,7 +175,7 @@ pub fn type_size(postgres: &Type) -> i16 {
 /// The precision and scale of a decimal, as PostgreSQL packs them. Other types have -1.
 pub fn type_modifier(data_type: &DataType) -> i32 {
     match *data_type {
-        _ if *data_type == pivotwell_dialect::UNCONSTRAINED => -1,
+        _ if *data_type == pivotwell_dialect::PROVISIONAL_NUMERIC => -1,
         DataType::Decimal128(precision, scale @ 0..)
         | DataType::Decimal256(precision, scale @ 0..) => {
             (i32::from(precision) << 16 | i32::from(scale)) + 4

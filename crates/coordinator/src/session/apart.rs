@@ -64,6 +64,10 @@ impl Session {
             pairs.filter(|(now, before)| now != before && !now.0.starts_with("transaction_"));
         changed.map(|((name, value), _)| (name.into(), value)).collect()
     }
+
+    pub fn arrow_numeric(&self) -> super::ArrowNumeric {
+        self.variables.arrow_numeric
+    }
 }
 
 impl Engine {

@@ -23,9 +23,6 @@ use serde::{Deserialize, Serialize};
 pub use self::inference::infer;
 pub use self::modifiers::{has_open_modifier, mark_open_modifiers};
 
-/// The most that a decimal has.
-const MAX_DIGITS: usize = 76;
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Parameter {
     /// `None` leaves the type to the query.
@@ -122,16 +119,6 @@ impl Binder<'_> {
                     {
                         **operand = cast(literal(value, None)?, "TEXT")?;
                     }
-                }
-            }
-            // A cast reads any number of digits.
-            Expr::Cast { expr: operand, .. } => {
-                if let Some(Parameter { data_type: Some(own), value: value @ Value::Text(text) }) =
-                    parameter(operand, self.parameters)?
-                    && own.is_decimal()
-                    && decimal(text).is_err()
-                {
-                    **operand = literal(value, None)?;
                 }
             }
             _ => {}
@@ -245,9 +232,11 @@ fn literal(value: &Value, data_type: Option<&DataType>) -> Result<Expr> {
             return literal(&list, data_type);
         }
         Value::Text(text) if data_type.is_some_and(|it| needs_decimal(text, it)) => {
-            let (plain, exact_type) = decimal(text)?;
-            name = Some(exact_type);
-            Expr::value(ast::Value::SingleQuotedString(plain))
+            // Only a double can be NaN or infinite.
+            let unsigned = text.trim().trim_start_matches(['-', '+']).to_lowercase();
+            let is_special = ["nan", "inf", "infinity"].contains(&&*unsigned);
+            name = Some(if is_special { "DOUBLE" } else { "NUMERIC" }.into());
+            Expr::value(ast::Value::SingleQuotedString(text.clone()))
         }
         Value::Text(text) => {
             name = name.filter(|_| !data_type.is_some_and(DataType::is_string));
@@ -290,40 +279,6 @@ fn needs_decimal(text: &str, data_type: &DataType) -> bool {
 fn has_nanoseconds(time: &str) -> bool {
     let fraction = time.rsplit_once('.').unwrap_or_default().1;
     fraction.chars().take_while(char::is_ascii_digit).skip(6).any(|digit| digit != '0')
-}
-
-/// The number without an exponent, and a type that holds all of its digits.
-fn decimal(text: &str) -> Result<(String, String)> {
-    let written = text.trim();
-    let (sign, unsigned) = written.split_at(usize::from(written.starts_with(['-', '+'])));
-    let (mantissa, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
-    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
-    let digits = [whole, fraction].concat();
-    let is_number = !digits.is_empty() && digits.bytes().all(|it| it.is_ascii_digit());
-    let Some(exponent) = exponent.parse::<i32>().ok().filter(|_| is_number) else {
-        // Only a double can be NaN or infinite. Anything else is for the cast to refuse.
-        let is_special = ["nan", "inf", "infinity"].contains(&&*unsigned.to_lowercase());
-        return Ok((written.into(), if is_special { "DOUBLE" } else { "NUMERIC" }.into()));
-    };
-    let mut digits = digits.trim_start_matches('0');
-    let mut scale = fraction.len() as i64 - i64::from(exponent);
-    if digits.is_empty() {
-        scale = scale.clamp(0, MAX_DIGITS as i64);
-    }
-    let width = |digits: &str, scale: i64| (digits.len() as i64 - scale.min(0)).max(scale);
-    while width(digits, scale) > MAX_DIGITS as i64 {
-        digits = digits.strip_suffix('0').filter(|_| scale > 0).ok_or_else(|| {
-            let message = format!("a numeric parameter has more than {MAX_DIGITS} digits");
-            Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message)
-                .with_hint("Round it, or cast it to the type that it is meant to have.")
-        })?;
-        scale -= 1;
-    }
-    let (zeros, scale) = ("0".repeat(scale.min(0).unsigned_abs() as usize), scale.max(0) as usize);
-    let digits = format!("{:0>1$}", [digits, &zeros].concat(), scale + 1);
-    let (whole, fraction) = digits.split_at(digits.len() - scale);
-    let plain = format!("{sign}{whole}{}{fraction}", if scale > 0 { "." } else { "" });
-    Ok((plain, format!("DECIMAL({}, {scale})", digits.len().min(MAX_DIGITS))))
 }
 
 /// The commonest types that a driver casts to, as far as they can be told without a plan.

@@ -6,7 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use arrow::datatypes::DataType;
+use derive_more::{Display, FromStr};
 use pivotwell_calendar::Zone;
+use pivotwell_operators::numerics::{USUAL_DECIMAL, WIDE_DECIMAL};
 use pivotwell_protocol::{Bytes, Error, JoinOrder, JoinStrategy, Result, Settings, SqlState};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +24,7 @@ const LONGEST_VALUE_BYTES: usize = 8 << 10;
 pub struct Variables {
     pub settings: Settings,
     pub statement_timeout: Option<Duration>,
+    pub arrow_numeric: ArrowNumeric,
     /// Those of the open transaction.
     pub transaction: Option<Modes>,
     default_modes: Modes,
@@ -28,6 +32,27 @@ pub struct Variables {
     /// As of the login.
     admin: bool,
     remembered: BTreeMap<String, String>,
+}
+
+/// What a plain `numeric` is to a client of Flight SQL.
+#[derive(Clone, Copy, Default, Display, FromStr, Serialize, Deserialize)]
+#[display(rename_all = "lowercase")]
+pub enum ArrowNumeric {
+    #[default]
+    Decimal128,
+    Decimal256,
+    /// The struct of one text that it is in plans.
+    Exact,
+}
+
+impl ArrowNumeric {
+    pub fn data_type(self) -> DataType {
+        match self {
+            Self::Decimal128 => USUAL_DECIMAL,
+            Self::Decimal256 => WIDE_DECIMAL,
+            Self::Exact => pivotwell_dialect::plain_numeric(),
+        }
+    }
 }
 
 struct Variable {
@@ -136,6 +161,12 @@ const VARIABLES: &[Variable] = &[
             seed.ok().map(|seed| all.settings.pivot_chaos = seed)
         },
         |all| all.settings.pivot_chaos.to_string(),
+    ),
+    typed(
+        "pivotwell.arrow_numeric",
+        "decimal128, decimal256 or exact",
+        |all, text| text.parse().ok().map(|to| all.arrow_numeric = to),
+        |all| all.arrow_numeric.to_string(),
     ),
     typed(
         "statement_timeout",

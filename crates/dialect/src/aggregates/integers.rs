@@ -12,10 +12,10 @@ use datafusion::arrow::datatypes::{
 use datafusion::common::Result;
 use num_bigint::BigInt;
 
+use super::Kind;
 use super::accumulate::{Call, Total};
-use super::{Kind, wide};
 use crate::error::{out_of_range, raise};
-use crate::functions::{Decimal, Fault};
+use crate::functions::{Fault, Number, plain_numerics, to_number};
 
 const STATE: DataType = DataType::Decimal128(38, 0);
 
@@ -48,15 +48,9 @@ impl<const CARRIES: usize> IntegerSum<CARRIES> {
         (self.carries() == 0).then_some(self.sum)
     }
 
-    fn average(&self, call: &Call, scale: i8) -> Option<i128> {
-        let count = self.count.max(1);
-        let Some(sum) = self.narrow() else {
-            let sum = (BigInt::from(self.carries()) << 128) + { self.sum };
-            return wide::average(sum, count, call).try_into().ok().filter(fits);
-        };
-        let average =
-            Decimal::stored(sum, &call.input).over_at(Decimal::whole(count), scale.into());
-        average.ok()?.digits_at(scale.into()).ok()
+    fn average(&self, input: &DataType) -> Result<Option<Number>> {
+        let sum = Number::stored((BigInt::from(self.carries()) << 128) + { self.sum }, input);
+        Ok((self.count > 0).then(|| sum.over(&Number::whole(self.count))).transpose()?)
     }
 }
 
@@ -161,8 +155,9 @@ impl<const CARRIES: usize> Total for IntegerSum<CARRIES> {
             DataType::Int64 => {
                 results::<Int64Type, _>(totals, &call.output, |it| it.narrow()?.try_into().ok())
             }
-            DataType::Decimal128(_, scale) if call.kind == Kind::Average => {
-                results::<Decimal128Type, _>(totals, &call.output, |it| it.average(call, scale))
+            _ if call.kind == Kind::Average => {
+                let averages = totals.iter().map(|total| total.average(&call.input));
+                to_number(&plain_numerics(averages)?, &call.output)
             }
             _ => results::<Decimal128Type, _>(totals, &call.output, |it| it.narrow().filter(fits)),
         }

@@ -4,16 +4,15 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array};
+use datafusion::arrow::array::{ArrayRef, AsArray, Float64Array};
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
 use datafusion::common::{Result, internal_err};
-use num_bigint::BigInt;
 
 use super::Kind;
 use super::accumulate::{Call, Total};
 use super::exact::{Exact, Fraction, Term, read_count, write_count};
 use super::floats::written;
-use crate::functions::{Computed, Decimal, UNCONSTRAINED, lost_float};
+use crate::functions::{Computed, Number, lost_float, plain_numerics, to_number};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Statistic {
@@ -40,6 +39,27 @@ impl Statistic {
         use Statistic::*;
         if matches!(self, Variance | SampleVariance | Deviation | SampleDeviation) { 1 } else { 2 }
     }
+
+    /// `None` if there are too few rows.
+    fn freedom(self, count: u64) -> Option<u64> {
+        use Statistic::*;
+        let is_of_sample = matches!(self, SampleVariance | SampleDeviation | SampleCovariance);
+        count.checked_sub(is_of_sample.into()).filter(|freedom| *freedom > 0)
+    }
+
+    /// The variance or the deviation of exact numbers. PostgreSQL rounds the variance as any quotient, and
+    /// takes the root of that, to as many decimals.
+    pub fn of_numbers(self, count: u64, sum: Number, squares: Number) -> Computed<Option<Number>> {
+        let Some(freedom) = self.freedom(count) else { return Ok(None) };
+        let above = squares.times(&Number::whole(count)).minus(sum.clone().times(&sum));
+        if above.is_zero() || above.is_negative() {
+            return Ok(Some(Number::default()));
+        }
+        let variance = above.over(&Number::whole(u128::from(count) * u128::from(freedom)))?;
+        let (is_root, scale) =
+            (matches!(self, Self::Deviation | Self::SampleDeviation), variance.scale);
+        Ok(Some(if is_root { variance.root_at(scale) } else { variance }))
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -52,46 +72,18 @@ pub struct Moments {
 }
 
 impl Moments {
-    /// `None` if there are too few rows.
-    fn freedom(&self, statistic: Statistic) -> Option<u64> {
-        use Statistic::*;
-        let is_of_sample = matches!(statistic, SampleVariance | SampleDeviation | SampleCovariance);
-        self.count.checked_sub(is_of_sample.into()).filter(|freedom| *freedom > 0)
-    }
-
-    /// The variance or the deviation of decimals, whose digits were summed. PostgreSQL rounds the
-    /// variance as any quotient, and takes the root of that, to as many decimals.
-    fn spread(&self, statistic: Statistic, freedom: u64, input: &DataType) -> Decimal {
-        let [sum, squares] = [0, 1].map(|at| self.sums[at].value().integer());
-        let above: BigInt = squares * self.count - &sum * &sum;
-        let below = BigInt::from(self.count) * freedom;
-        let own = if let DataType::Decimal128(_, scale) = *input { scale } else { 0 };
-        let (squared, ten) = (2 * i32::from(own), BigInt::from(10));
-        // Only the first digits of each decide the scale.
-        let leading = |mut digits: BigInt, mut scale: i32| loop {
-            match i128::try_from(&digits) {
-                Ok(digits) => return Decimal { digits, scale },
-                Err(_) => (digits, scale) = (digits / 10, scale - 1),
-            }
-        };
-        let dividend = leading(above.clone(), squared);
-        let is_open = *input == UNCONSTRAINED;
-        let dividend = if is_open { dividend.trimmed() } else { dividend };
-        let scale = dividend.quotient_scale(leading(below.clone(), 0));
-        let scale = if is_open { scale } else { scale.max(squared) };
-        let power = |exponent: i32| ten.pow(exponent.max(0).unsigned_abs());
-        let halved = |doubled: BigInt| (doubled + 1) / 2;
-        let mut result: BigInt =
-            halved(above * 2 * power(scale - squared) / (below * power(squared - scale)));
-        if matches!(statistic, Statistic::Deviation | Statistic::SampleDeviation) {
-            result = halved(BigInt::sqrt(&(result * 4 * power(scale))));
-        }
-        leading(result, scale)
+    /// Of exact numbers, whose digits were summed.
+    fn spread(&self, statistic: Statistic, input: &DataType) -> Computed<Option<Number>> {
+        let [sum, squares] =
+            [0, 1].map(|at| Number::stored(self.sums[at].value().integer(), input));
+        // The digits of a square have twice the scale.
+        let squares = squares.times(&Number::stored(1.into(), input));
+        statistic.of_numbers(self.count, sum, squares)
     }
 
     fn result(&self, statistic: Statistic) -> Option<f64> {
         use Statistic::*;
-        let freedom = self.freedom(statistic)?;
+        let freedom = statistic.freedom(self.count)?;
         let [odd_y, odd_x] = self.infinite.map(|counts| match counts.map(|count| count > 0) {
             [false, false] => None,
             [true, false] => Some(f64::INFINITY),
@@ -216,16 +208,9 @@ impl Total for Moments {
         let Kind::Of(statistic) = call.kind else {
             return internal_err!("{:?} has no moments", call.kind);
         };
-        if let DataType::Decimal128(_, scale) = call.output {
-            let spread = |total: &Self| {
-                let spread = |freedom| total.spread(statistic, freedom, &call.input);
-                total
-                    .freedom(statistic)
-                    .map(|it| spread(it).quotient_digits_at(scale.into()))
-                    .transpose()
-            };
-            let spreads = totals.iter().map(spread).collect::<Computed<Decimal128Array>>()?;
-            return Ok(Arc::new(spreads.with_data_type(call.output.clone())));
+        if call.output != DataType::Float64 {
+            let spreads = totals.iter().map(|total| Ok(total.spread(statistic, &call.input)?));
+            return to_number(&plain_numerics(spreads)?, &call.output);
         }
         // An infinite value makes a mean infinite, and any other statistic NaN.
         let is_mean = matches!(statistic, Statistic::MeanOfX | Statistic::MeanOfY);

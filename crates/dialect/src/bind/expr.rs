@@ -35,7 +35,6 @@ impl Binder<'_> {
         let Parts { fields, values, .. } = parts;
         let row = DFSchema::from_unqualified_fields(fields.into(), HashMap::new())?;
         let planned = self.context.sql_to_expr(written, &row)?.unalias_nested().data;
-        let planned = crate::typing::spell_out_averages(planned, &row)?;
         let planned = kinds::apply(planned, &row, self.context)?;
         replace(planned, |part| values.get(&part.try_as_col()?.name).cloned())
     }

@@ -18,7 +18,7 @@ use super::select::Clauses;
 use super::{Binder, distinctly_named};
 use crate::algebra::{columns, extend, join, named, one_row, project};
 use crate::error::raise;
-use crate::functions::failure;
+use crate::functions::{PROVISIONAL, failure, holds_plain_numeric, is_number};
 use crate::names::{folded, numbered, type_name, unnumbered};
 use crate::syntax::{call, integer_series};
 use crate::typing::{common_type, final_type};
@@ -199,7 +199,7 @@ impl Binder<'_> {
             TableFactor::Table { ref mut alias, with_ordinality: false, .. }
             | TableFactor::Function { ref mut alias, with_ordinality: false, .. } => {
                 let alias = alias.take();
-                let plan = self.named_table(table)?;
+                let plan = with_provisional_types(self.named_table(table)?)?;
                 let own = plan.schema().iter().find_map(|(name, _)| name.cloned());
                 match (alias, own) {
                     (None, Some(name)) if self.numbers_tables => return self.called(name, plan),
@@ -269,6 +269,19 @@ impl Binder<'_> {
     }
 }
 
+/// A table's columns, with types that the planner can compute with.
+fn with_provisional_types(table: LogicalPlan) -> Result<LogicalPlan> {
+    let schema = table.schema().clone();
+    if !schema.fields().iter().any(|field| holds_plain_numeric(field.data_type())) {
+        return Ok(table);
+    }
+    let columns = schema.iter().map(|column| match holds_plain_numeric(column.1.data_type()) {
+        true => named(PROVISIONAL.call(vec![column.into()]), &column.into()),
+        false => column.into(),
+    });
+    project(table, columns.collect())
+}
+
 fn joined(left: Relation, kind: JoinType, right: Relation, on: Vec<Expr>) -> Result<Relation> {
     let (plan, mut scope) = (join(left.plan, kind, right.plan, on)?, left.scope);
     match kind {
@@ -288,7 +301,7 @@ fn merged(kind: JoinType, sides: [(&LogicalPlan, &Column); 2]) -> Result<Expr> {
     }
     let [first, second] = sides.map(|(rows, key)| final_type(rows, key));
     let (first, second) = (first?, second?);
-    let common = common_type(&first, &second).filter(|it| it.is_numeric() || it.is_temporal());
+    let common = common_type(&first, &second).filter(|it| is_number(it) || it.is_temporal());
     let suffices =
         |own: &DataType| common.as_ref().is_none_or(|it| type_name(it) == type_name(own));
     // Typing gives it the type of both, and then only the first branch is left.

@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, Int32Array, Int32Builder, ListArray,
-    ListBuilder, StringViewArray, StringViewBuilder, UInt64Array,
+    ListBuilder, StringViewArray, StringViewBuilder, StructArray, UInt64Array,
 };
 use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::compute::{concat, take};
@@ -192,9 +192,25 @@ pub static READ_ARRAY: Function = LazyLock::new(|| {
     )
 });
 
-/// `cast_items(list, like)` casts each item as it would be alone.
+/// `cast_items(list, like)` casts each item as it would be alone, or each field of a struct.
 pub static CAST_ITEMS: Function = LazyLock::new(|| {
     cast_like("cast_items", |args, to| {
+        if let (Some(own), DataType::Struct(fields)) = (args[0].as_struct_opt(), to) {
+            let (_, parts) = own.flatten();
+            let convert = |(at, field): (usize, &FieldRef)| {
+                let by_name = own.fields().find(field.name()).map(|found| found.0);
+                match parts.get(by_name.unwrap_or(at)).filter(|_| parts.len() == fields.len()) {
+                    Some(part) => converted(part, field.data_type()),
+                    None => Err(failure(SqlState::CANNOT_COERCE, "the structs have other fields")),
+                }
+            };
+            let parts = fields.iter().enumerate().map(convert).collect::<Result<_>>()?;
+            return Ok(Arc::new(StructArray::try_new(
+                fields.clone(),
+                parts,
+                own.nulls().cloned(),
+            )?));
+        }
         let ((_, offsets, items, nulls), item) = (as_list(&args[0])?.into_parts(), item_field(to)?);
         let items = converted(&items, item.data_type())?;
         cast(&(Arc::new(ListArray::try_new(item.clone(), offsets, items, nulls)?) as ArrayRef), to)

@@ -8,15 +8,19 @@ use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray};
 use datafusion::arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type,
-    Int64Type,
+    ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, DecimalType, Float32Type,
+    Float64Type, Int16Type, Int32Type, Int64Type, i256,
 };
 use datafusion::common::{DataFusionError, Result, internal_err};
 use datafusion::logical_expr::{Expr, ScalarUDF};
 use pivotwell_protocol::{Error, SqlState};
 
 use super::conversion::cast;
-use super::decimal::{Decimal, Fault, Parsed, UNCONSTRAINED};
+use super::decimal::{Decimal, MOST_DIGITS, Rounding};
+use super::number::{
+    Number, Numbers, PROVISIONAL_NUMERIC, is_plain_numeric, numeric_texts, plain_numeric,
+    plain_numerics, provisional_type,
+};
 use super::numeric::{for_each_row, lost_float};
 use super::{Definition, Function, Kernel, as_given, define};
 use crate::error::{out_of_range, raise};
@@ -35,7 +39,7 @@ pub static TRY_NUMBER: Function = LazyLock::new(|| {
 
 /// A cast to `numeric` without a scale, until typing knows which scale that is.
 pub static TO_NUMERIC: Function = LazyLock::new(|| {
-    let returns = |types: &[DataType]| Ok(numeric_type(&types[0]));
+    let returns = |types: &[DataType]| Ok(provisional_type(&numeric_type(&types[0])));
     define("to_numeric", as_given, returns, |args, to| to_number(&args[0], to))
 });
 
@@ -65,7 +69,31 @@ pub fn numeric_type(of: &DataType) -> DataType {
         Int32 | UInt32 => Decimal128(10, 0),
         Int64 => Decimal128(19, 0),
         UInt64 => Decimal128(20, 0),
-        _ => UNCONSTRAINED,
+        _ => plain_numeric(),
+    }
+}
+
+/// How many digits an exact type has before the point, and after it. A plain `numeric` has any number.
+pub fn digits_of(exact: &DataType) -> Option<(i32, i32)> {
+    match numeric_type(exact) {
+        DataType::Decimal128(precision, scale) | DataType::Decimal256(precision, scale) => {
+            Some((i32::from(precision) - i32::from(scale), scale.into()))
+        }
+        _ => None,
+    }
+}
+
+/// The type for values of up to so many digits before the point, and exactly so many after it.
+///
+/// Sums and long products may need more than 38 by their types, and hardly ever do. They stay in 128 bits,
+/// where an overflow is an error, if that leaves them 26 before the point.
+pub fn fitting_type(whole: i32, scale: i32) -> DataType {
+    const FEW_DECIMALS: i32 = 12;
+    let precision = (whole.max(0) + scale).max(1);
+    match DataType::Decimal128(precision.min(MOST_DIGITS) as u8, scale as i8) {
+        PROVISIONAL_NUMERIC => plain_numeric(),
+        short if precision <= MOST_DIGITS || scale <= FEW_DECIMALS => short,
+        _ => plain_numeric(),
     }
 }
 
@@ -88,6 +116,8 @@ impl Conversion<'_> {
             DataType::Float32 => self.to::<Float32Type>(values),
             DataType::Float64 => self.to::<Float64Type>(values),
             DataType::Decimal128(..) => self.to::<Decimal128Type>(values),
+            DataType::Decimal256(..) => self.to::<Decimal256Type>(values),
+            plain if is_plain_numeric(plain) => self.to_plain(values),
             other if other.is_integer() => cast(&self.to_bigints(values)?, other),
             other => cast(values, other),
         }
@@ -95,6 +125,35 @@ impl Conversion<'_> {
 
     fn to_bigints(&self, values: &ArrayRef) -> Result<ArrayRef> {
         Conversion { to: &DataType::Int64, ..*self }.of(values)
+    }
+
+    fn to_plain(&self, values: &ArrayRef) -> Result<ArrayRef> {
+        let each = |convert: &dyn Fn(usize) -> Result<Number>| {
+            let nulls = values.logical_nulls();
+            plain_numerics((0..values.len()).map(|row| match &nulls {
+                Some(nulls) if nulls.is_null(row) => Ok(None),
+                _ if self.is_lenient => Ok(convert(row).ok()),
+                _ => convert(row).map(Some),
+            }))
+        };
+        match values.data_type() {
+            plain if is_plain_numeric(plain) => Ok(values.clone()),
+            DataType::Dictionary(_, plain) => self.to_plain(&cast(values, plain)?),
+            float if float.is_floating() => {
+                let trusted = if *float == DataType::Float64 { f64::DIGITS } else { f32::DIGITS };
+                let doubles = cast(values, &DataType::Float64)?;
+                let doubles = doubles.as_primitive::<Float64Type>();
+                each(&|row| float_digits(doubles.value(row), trusted).map(Number::from))
+            }
+            exact if exact.is_numeric() => {
+                let numbers = Numbers::of(&cast(values, &numeric_type(exact))?)?;
+                each(&|row| numbers.get(row))
+            }
+            _ => {
+                let texts = cast(values, &DataType::Utf8View)?;
+                each(&|row| read_number(texts.as_string_view().value(row)))
+            }
+        }
     }
 
     fn to<T: Target>(&self, values: &ArrayRef) -> Result<ArrayRef> {
@@ -128,7 +187,12 @@ impl Conversion<'_> {
             }
             DataType::Dictionary(_, plain) => self.to::<T>(&cast(values, plain)?),
             DataType::Float16 => self.to::<T>(&cast(values, &DataType::Float32)?),
-            DataType::Utf8 | DataType::LargeUtf8 | DataType::Decimal256(..) => {
+            DataType::Decimal256(..) => self.to::<T>(&self.to_plain(values)?),
+            plain if is_plain_numeric(plain) => {
+                let texts = numeric_texts(values)?;
+                self.each::<T>(values, |row| T::of_digits(texts.value(row), to))
+            }
+            DataType::Utf8 | DataType::LargeUtf8 => {
                 self.to::<T>(&cast(values, &DataType::Utf8View)?)
             }
             DataType::UInt64 | DataType::Decimal32(..) | DataType::Decimal64(..) => {
@@ -163,6 +227,11 @@ trait Target: ArrowPrimitiveType + Sized {
 
     fn of_text(text: &str, to: &DataType) -> Result<Self::Native>;
 
+    /// The text of a plain `numeric`.
+    fn of_digits(text: &str, to: &DataType) -> Result<Self::Native> {
+        Self::of_text(text, to)
+    }
+
     /// A shortcut for a whole column, if it surely fits.
     fn of_all(_: &PrimitiveArray<Int64Type>) -> Option<PrimitiveArray<Self>> {
         None
@@ -190,6 +259,11 @@ macro_rules! integer_target {
                     PosOverflow | NegOverflow => text_beyond(text, to),
                     _ => malformed(text, to),
                 })
+            }
+
+            fn of_digits(text: &str, to: &DataType) -> Result<Self::Native> {
+                let whole = read_number(text)?.rounded(0, Rounding::HalfAwayFromZero);
+                whole.digits.try_into().map_err(|_| beyond(to))
             }
 
             fn of_all(wholes: &PrimitiveArray<Int64Type>) -> Option<PrimitiveArray<Self>> {
@@ -252,13 +326,11 @@ fn read_float<F: FromStr + Into<f64> + Copy>(text: &str, to: &DataType, nan: F) 
 impl Target for Decimal128Type {
     #[inline]
     fn of_exact(value: Decimal, to: &DataType) -> Result<i128> {
-        use datafusion::arrow::datatypes::DecimalType;
         let &DataType::Decimal128(precision, scale) = to else {
             return internal_err!("{to} is not a decimal");
         };
         match value.digits_at(scale.into()) {
             Ok(digits) if Self::is_valid_decimal_precision(digits, precision) => Ok(digits),
-            _ if *to == UNCONSTRAINED => Err(Fault::Overflow.into()),
             _ => Err(beyond(to)),
         }
     }
@@ -268,24 +340,57 @@ impl Target for Decimal128Type {
     }
 
     fn of_text(text: &str, to: &DataType) -> Result<i128> {
-        Self::of_exact(read_decimal(text)?.value, to)
+        match Decimal::parse(unpadded(text)) {
+            Some(read) if read.is_exact => Self::of_exact(read.value, to),
+            _ => wide_digits(read_number(text)?, to).map(i256::as_i128),
+        }
     }
+}
+
+impl Target for Decimal256Type {
+    fn of_exact(value: Decimal, to: &DataType) -> Result<i256> {
+        wide_digits(value.into(), to)
+    }
+
+    fn of_float(value: f64, trusted: u32, to: &DataType) -> Result<i256> {
+        Self::of_exact(float_digits(value, trusted)?, to)
+    }
+
+    fn of_text(text: &str, to: &DataType) -> Result<i256> {
+        wide_digits(read_number(text)?, to)
+    }
+}
+
+/// Its digits in a column of this type.
+fn wide_digits(value: Number, to: &DataType) -> Result<i256> {
+    let (&DataType::Decimal128(precision, scale) | &DataType::Decimal256(precision, scale)) = to
+    else {
+        return internal_err!("{to} is not a decimal");
+    };
+    let mut rounded = value.rounded(scale.into(), Rounding::HalfAwayFromZero);
+    rounded.digits /= 10_u128.pow(scale.min(0).unsigned_abs().min(38).into());
+    let digits = (rounded.length() <= precision.into()).then(|| rounded.digits.to_string());
+    digits.and_then(|digits| i256::from_string(&digits)).ok_or_else(|| beyond(to))
 }
 
 /// Keeps the digits that the float can be trusted for, so 2.675 stays 2.675.
 pub fn float_digits(value: f64, trusted: u32) -> Result<Decimal> {
     let text = format!("{value:.*e}", trusted as usize - 1);
-    Ok(read_decimal(&text)?.value.trimmed())
+    Ok(Decimal::parse(&text).ok_or_else(|| no_number(&text))?.value.trimmed())
 }
 
-pub fn read_decimal(text: &str) -> Result<Parsed> {
-    Decimal::parse(unpadded(text)).ok_or_else(|| match unpadded(text).parse::<f64>() {
+pub fn read_number(text: &str) -> Result<Number> {
+    Ok(Number::parse(unpadded(text)).ok_or_else(|| no_number(text))??)
+}
+
+fn no_number(text: &str) -> DataFusionError {
+    match unpadded(text).parse::<f64>() {
         Ok(special) if !special.is_finite() && !text.contains(|it: char| it.is_ascii_digit()) => {
             let message = "a numeric cannot be NaN or infinite";
             raise(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message))
         }
-        _ => malformed(text, &UNCONSTRAINED),
-    })
+        _ => malformed(text, &plain_numeric()),
+    }
 }
 
 fn unpadded(text: &str) -> &str {
@@ -294,7 +399,7 @@ fn unpadded(text: &str) -> &str {
 
 fn beyond(to: &DataType) -> DataFusionError {
     raise(match to {
-        DataType::Decimal128(precision, scale) => {
+        DataType::Decimal128(precision, scale) | DataType::Decimal256(precision, scale) => {
             Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow")
                 .with_detail(format!("The value does not fit numeric({precision}, {scale})."))
         }

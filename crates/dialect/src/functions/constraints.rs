@@ -3,15 +3,14 @@
 use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{Array, AsArray, BooleanArray, StringViewArray};
-use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type};
+use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::common::{Result, plan_err};
 use pivotwell_protocol::{Error, SqlState};
 
-use super::conversion::cast;
 use super::{
-    Decimal, Definition, Function, TEXT, UNCONSTRAINED, cast_like, define, failure, float_digits,
-    read_decimal, to_number,
+    Definition, Function, Numbers, PROVISIONAL_NUMERIC, TEXT, cast_like, define, failure,
+    is_plain_numeric, plain_numeric, print, to_number,
 };
 use crate::error::raise;
 
@@ -40,30 +39,21 @@ pub static FIT_LENGTH: Function = LazyLock::new(|| {
 });
 
 /// `__fit_scale(number, like)` is the cast to the decimal type of `like`, and fails where that would
-/// round. A float has no exact decimals, so a plain `numeric` need only keep the first of them.
+/// round. It is for the columns to which an earlier version gave a scale that nobody had declared. A float has
+/// no exact decimals, so one that was a plain `numeric` need only keep eight of its digits.
 pub static FIT_SCALE: Function = LazyLock::new(|| {
     cast_like("__fit_scale", |args, to| {
         let &DataType::Decimal128(_, scale) = to else { return plan_err!("{to} has no scale") };
         let (given, stored) = (&args[0], to_number(&args[0], to)?);
-        let fits = |value: Decimal| value.trimmed().scale <= scale.into();
-        let all_fit = match given.data_type() {
-            whole if whole.is_integer() || whole.is_null() => true,
-            &DataType::Decimal128(_, own) if own <= scale => true,
-            float if float.is_floating() => {
-                let trusted = if *float == DataType::Float64 { f64::DIGITS } else { f32::DIGITS };
-                let doubles = cast(given, &DataType::Float64)?;
-                let mut doubles = doubles.as_primitive::<Float64Type>().iter().flatten();
-                doubles.all(|it| {
-                    let is_near = |it: Decimal| *to == UNCONSTRAINED && it.survives(scale.into());
-                    float_digits(it, trusted).is_ok_and(|it| fits(it) || is_near(it))
-                })
-            }
-            _ => {
-                let texts = cast(given, &TEXT)?;
-                let mut texts = texts.as_string_view().iter().flatten();
-                texts.all(|it| read_decimal(it).is_ok_and(|it| it.is_exact && fits(it.value)))
-            }
-        };
+        let may_round = (given.data_type().is_floating() || is_plain_numeric(given.data_type()))
+            && *to == PROVISIONAL_NUMERIC;
+        let (exact, scale) = (Numbers::of(&to_number(given, &plain_numeric())?)?, i32::from(scale));
+        let mut all_fit = true;
+        for row in (0..stored.len()).filter(|row| stored.is_valid(*row)) {
+            let value = exact.get(row)?.trimmed();
+            all_fit &=
+                value.scale <= scale || may_round && value.length() - value.scale + scale >= 8;
+        }
         if all_fit {
             return Ok(stored);
         }
@@ -88,8 +78,11 @@ pub static CHECK_UNIQUE: Function = LazyLock::new(|| {
             let Some(row) = repeats.values().set_indices().find(is_whole) else {
                 return Ok(Arc::new(BooleanArray::from(vec![true; repeats.len()])));
             };
-            let values = key.iter().map(|part| array_value_to_string(part, row));
-            let values = values.collect::<Result<Vec<_>, _>>()?.join(", ");
+            let shown = |part| match is_plain_numeric(Array::data_type(part)) {
+                true => Ok(array_value_to_string(&print(part)?, row)?),
+                false => Ok(array_value_to_string(part, row)?),
+            };
+            let values = key.iter().map(shown).collect::<Result<Vec<_>>>()?.join(", ");
             let columns = args[1].as_string_view().value(row);
             let message =
                 format!("duplicate key value violates unique constraint: ({columns})=({values})");

@@ -8,7 +8,8 @@ use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
 use datafusion::common::Result;
 
-use super::decimal::{Decimal, UNCONSTRAINED};
+use super::decimal::Decimal;
+use super::number::{PROVISIONAL_NUMERIC, is_plain_numeric, numeric_texts};
 use super::time::print_time;
 use super::{Function, as_given, define};
 
@@ -21,7 +22,8 @@ pub fn cast(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
 
 pub fn prints_differently(data_type: &DataType) -> bool {
     data_type.is_temporal()
-        || [DataType::Float32, DataType::Float64, UNCONSTRAINED].contains(data_type)
+        || is_plain_numeric(data_type)
+        || [DataType::Float32, DataType::Float64, PROVISIONAL_NUMERIC].contains(data_type)
 }
 
 pub static TO_TEXT: Function = LazyLock::new(|| {
@@ -50,6 +52,7 @@ pub static TO_TEXT: Function = LazyLock::new(|| {
                     .iter()
                     .map(|v| Some(float_text(v?, 15)))
                     .collect(),
+                plain if is_plain_numeric(plain) => (&numeric_texts(values)?).into(),
                 _ => return print_time(values, None),
             };
             Ok(Arc::new(text))

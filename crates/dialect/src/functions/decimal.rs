@@ -1,31 +1,13 @@
-//! One `numeric` value, and PostgreSQL's arithmetic on it.
+//! One value of a `numeric` with a stated scale, in 128 bits.
 //!
-//! PostgreSQL gives each inexact result a scale of its own, for at least 16 significant digits.
-//! An Arrow column has one scale. So a result is rounded where PostgreSQL rounds it, and is then
-//! stored in an [`UNCONSTRAINED`] column, which holds it exactly unless it is tiny.
+//! What cannot be had at a scale that the types tell is computed as a [`Number`](super::Number).
 
-mod powers;
-mod wide;
-
-use datafusion::arrow::datatypes::{DataType, i256};
 use datafusion::common::{DataFusionError, ScalarValue};
 use pivotwell_protocol::{Error, SqlState};
 
-pub use self::powers::{exp, ln, log, power, sqrt};
 use crate::error::{division_by_zero, out_of_range, raise};
 
 pub const MOST_DIGITS: i32 = 38;
-/// The decimals that PostgreSQL gives a quotient between 0.0001 and 1.
-pub const QUOTIENT_SCALE: i8 = 20;
-/// A `numeric` whose values each have their own scale. Its trailing zeros are not printed.
-pub const UNCONSTRAINED: DataType = DataType::Decimal128(MOST_DIGITS as u8, QUOTIENT_SCALE);
-const SIGNIFICANT_DIGITS: i32 = 16;
-/// A tiny value that has no room for this many is an error.
-const FEWEST_DIGITS: i32 = 8;
-/// The least number that has so many.
-const LEAST_CUT: u128 = POWERS_OF_TEN[FEWEST_DIGITS as usize - 1];
-/// PostgreSQL's digits are in base 10,000, and its choice of a scale shows it.
-const GROUP: i32 = 4;
 
 const POWERS_OF_TEN: [u128; MOST_DIGITS as usize + 1] = {
     let mut powers = [1_u128; MOST_DIGITS as usize + 1];
@@ -42,7 +24,6 @@ const LARGEST: u128 = POWERS_OF_TEN[MOST_DIGITS as usize] - 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Overflow,
-    Underflow,
     DivisionByZero,
     Logarithm,
     SquareRoot,
@@ -55,14 +36,7 @@ pub type Computed<T = Decimal> = Result<T, Fault>;
 impl From<Fault> for DataFusionError {
     fn from(fault: Fault) -> Self {
         raise(match fault {
-            Fault::Overflow => out_of_range("numeric value").with_hint(
-                "A numeric has 38 digits, and 20 of a quotient's are decimals. \
-                 Cast to double precision, or to a numeric with a stated scale.",
-            ),
-            Fault::Underflow => out_of_range("numeric value").with_hint(
-                "This quotient is too small for the 20 decimals that there is room for. \
-                 Cast an operand to double precision.",
-            ),
+            Fault::Overflow => out_of_range("numeric value"),
             Fault::DivisionByZero => division_by_zero(),
             Fault::Logarithm => Error::new(
                 SqlState::INVALID_LOGARITHM,
@@ -104,29 +78,10 @@ impl Decimal {
         Self { digits: digits.into(), scale: 0 }
     }
 
-    /// A value of a column, with the scale that it would have in PostgreSQL. That of an
-    /// unconstrained one is lost, so it gets that of a quotient of its size, or more if it needs to.
-    #[inline]
-    pub fn stored(digits: i128, data_type: &DataType) -> Self {
-        let &DataType::Decimal128(precision, scale) = data_type else { return Self::whole(digits) };
-        let value = Self { digits, scale: scale.into() };
-        if (i32::from(precision), scale) != (MOST_DIGITS, QUOTIENT_SCALE) {
-            return value;
-        }
-        let least = Self::result_scale(GROUP * value.leading_group().0, &[]);
-        let mut scales = (least..value.scale).step_by(GROUP as usize);
-        let kept = |scale| {
-            let (kept, rest) =
-                divide(digits.unsigned_abs(), POWERS_OF_TEN[(value.scale - scale) as usize]);
-            (rest == 0).then_some(Self { digits: signed(kept, digits < 0), scale })
-        };
-        scales.find_map(kept).unwrap_or(value)
-    }
-
     pub fn of_scalar(value: &ScalarValue) -> Option<Self> {
         match *value {
-            ScalarValue::Decimal128(Some(digits), ..) => {
-                Some(Self::stored(digits, &value.data_type()))
+            ScalarValue::Decimal128(Some(digits), _, scale) => {
+                Some(Self { digits, scale: scale.into() })
             }
             ScalarValue::Int16(Some(whole)) => Some(Self::whole(whole)),
             ScalarValue::Int32(Some(whole)) => Some(Self::whole(whole)),
@@ -137,9 +92,8 @@ impl Decimal {
 
     /// As a constant of the narrowest type, if any type holds it.
     pub fn to_scalar(self) -> Option<ScalarValue> {
-        let fitting = if self.scale > MOST_DIGITS { self.trimmed() } else { self };
-        let scale = fitting.scale.max(0);
-        let digits = fitting.digits_at(scale).ok().filter(|_| scale <= MOST_DIGITS)?;
+        let scale = self.scale.max(0);
+        let digits = self.digits_at(scale).ok().filter(|_| scale <= MOST_DIGITS)?;
         let precision = Self::whole(digits).length().max(scale).max(1);
         Some(ScalarValue::Decimal128(Some(digits), precision as u8, scale as i8))
     }
@@ -181,11 +135,6 @@ impl Decimal {
             self = Self { digits: self.digits / 10, scale: self.scale - 1 };
         }
         self
-    }
-
-    /// Whether a column of this scale holds it exactly, or keeps enough of its first digits.
-    pub fn survives(self, scale: i32) -> bool {
-        self.length() - self.scale + scale >= FEWEST_DIGITS || self.trimmed().scale <= scale
     }
 
     /// With no more than `scale` decimals. A negative scale rounds to tens, hundreds and so on.
@@ -246,91 +195,6 @@ impl Decimal {
     fn scientific(self) -> String {
         format!("{}e{}", self.digits, -self.scale)
     }
-
-    /// The position and the value of its first digit in base 10,000.
-    #[inline]
-    fn leading_group(self) -> (i32, u128) {
-        if self.digits == 0 {
-            return (0, 0);
-        }
-        let weight = (self.length() - 1 - self.scale).div_euclid(GROUP);
-        let (magnitude, below) = (self.digits.unsigned_abs(), self.scale + GROUP * weight);
-        let power = POWERS_OF_TEN[below.unsigned_abs() as usize];
-        (weight, if below < 0 { magnitude * power } else { divide(magnitude, power).0 })
-    }
-
-    /// The scale of an inexact result whose first digit is about so many places before the point.
-    #[inline]
-    fn result_scale(magnitude: i32, operands: &[Self]) -> i32 {
-        let given = operands.iter().map(|operand| operand.scale);
-        given.fold((SIGNIFICANT_DIGITS - magnitude).max(0), i32::max)
-    }
-
-    /// The decimals that PostgreSQL gives this quotient.
-    #[inline]
-    pub fn quotient_scale(self, divisor: Self) -> i32 {
-        let ((own, own_first), (other, first)) = (self.leading_group(), divisor.leading_group());
-        let weight = own - other - i32::from(own_first <= first);
-        Self::result_scale(GROUP * weight, &[self, divisor])
-    }
-
-    /// The quotient, with no more than `most` decimals.
-    #[inline]
-    pub fn over(self, divisor: Self, most: i32) -> Computed {
-        let wanted = self.quotient_scale(divisor);
-        let at = |scale: i32| {
-            let shift = scale - self.scale + divisor.scale;
-            Ok(Self { digits: scaled_quotient(self.digits, shift, divisor.digits)?, scale })
-        };
-        let quotient = at(wanted.min(most))?;
-        if wanted > most && quotient.digits.unsigned_abs() < LEAST_CUT {
-            at(wanted)?.quotient_digits_at(most)?;
-        }
-        Ok(quotient)
-    }
-
-    /// As [`Self::digits_at`], but it must keep all of its digits or at least eight.
-    pub fn quotient_digits_at(self, scale: i32) -> Computed<i128> {
-        let digits = self.digits_at(scale)?;
-        let is_cut = self.digits != 0 && self.trimmed().scale > scale;
-        if is_cut && digits.unsigned_abs() < LEAST_CUT { Err(Fault::Underflow) } else { Ok(digits) }
-    }
-
-    /// The same, as a column of this scale holds it. The scale is no less than either operand's.
-    #[inline(always)]
-    pub fn over_at(self, divisor: Self, scale: i32) -> Computed {
-        let short = |value: Self| u64::try_from(value.digits.unsigned_abs()).ok();
-        let magnitudes = short(self).zip(short(divisor));
-        match magnitudes
-            .and_then(|it| short_quotient(it.into(), [self.scale, divisor.scale], scale))
-            .filter(|magnitude| *magnitude >= LEAST_CUT || self.digits == 0)
-        {
-            Some(magnitude) => Ok(Self {
-                digits: signed(magnitude, (self.digits < 0) != (divisor.digits < 0)),
-                scale,
-            }),
-            None => self.over(divisor, scale),
-        }
-    }
-
-    /// The product, with no more than `most` decimals.
-    pub fn times(self, other: Self, most: i32) -> Computed {
-        let product = i256::from_i128(self.digits).wrapping_mul(i256::from_i128(other.digits));
-        let scale = (self.scale + other.scale).min(most);
-        let digits = wide_quotient(product, power_of_ten(self.scale + other.scale - scale)?)?;
-        Ok(Self { digits, scale })
-    }
-
-    /// The digits of several values at one scale.
-    pub fn aligned<const N: usize>(values: [Self; N]) -> Computed<[i256; N]> {
-        let scale = values.iter().map(|value| value.scale).max().unwrap_or(0);
-        let mut aligned = [i256::ZERO; N];
-        for (digits, value) in aligned.iter_mut().zip(values) {
-            let scaled = power_of_ten(scale - value.scale)?.checked_mul(value.digits.into());
-            *digits = scaled.ok_or(Fault::Overflow)?;
-        }
-        Ok(aligned)
-    }
 }
 
 impl std::fmt::Display for Decimal {
@@ -346,29 +210,6 @@ impl std::fmt::Display for Decimal {
 pub struct Parsed {
     pub value: Decimal,
     pub is_exact: bool,
-}
-
-/// [`Decimal::over`] and then [`Decimal::digits_at`] in half the time, for two magnitudes of 64 bits
-/// that are not zero. `None` leaves the case to those.
-#[inline(always)]
-fn short_quotient([dividend, divisor]: [u64; 2], scales: [i32; 2], most: i32) -> Option<u128> {
-    let power = |exponent: i32| POWERS_OF_TEN[exponent.max(0) as usize];
-    // The digits below the first group, or if negative the zeros that fill it.
-    let below = |digits: u64, scale: i32| {
-        let highest = digits.checked_ilog10()? as i32;
-        Some(highest - (highest - scale).rem_euclid(GROUP))
-    };
-    let (own, other) = (below(dividend, scales[0])?, below(divisor, scales[1])?);
-    let first = match other {
-        ..=0 => divisor * power(-other) as u64,
-        _ => divisor / power(other) as u64,
-    };
-    let is_less = u128::from(dividend * power(-own) as u64)
-        < u128::from(first + 1) * u128::from(power(own) as u64);
-    let magnitude = (own - scales[0]) - (other - scales[1]) - GROUP * i32::from(is_less);
-    let scale = (SIGNIFICANT_DIGITS - magnitude).max(scales[0]).max(scales[1]).min(most);
-    let scaled = shifted(dividend.into(), scale - scales[0] + scales[1])?;
-    shifted((scaled + u128::from(divisor / 2)) / u128::from(divisor), most - scale)
 }
 
 #[inline]
@@ -392,40 +233,6 @@ fn divide(dividend: u128, divisor: u128) -> (u128, u128) {
     }
 }
 
-/// `dividend * 10^shift / divisor`, rounded half away from zero.
-#[inline]
-pub fn scaled_quotient(dividend: i128, shift: i32, divisor: i128) -> Computed<i128> {
-    if divisor == 0 {
-        return Err(Fault::DivisionByZero);
-    }
-    match shifted(dividend.unsigned_abs(), shift) {
-        Some(scaled) => {
-            let magnitude = (scaled + divisor.unsigned_abs() / 2) / divisor.unsigned_abs();
-            Ok(signed(magnitude, (dividend < 0) != (divisor < 0)))
-        }
-        None => {
-            let scaled = |digits: i128, by| power_of_ten(by).ok()?.checked_mul(digits.into());
-            let both = scaled(dividend, shift).zip(scaled(divisor, -shift));
-            both.map_or(Err(Fault::Overflow), |(above, below)| wide_quotient(above, below))
-        }
-    }
-}
-
-/// 1 if the exponent is negative.
-fn power_of_ten(exponent: i32) -> Computed<i256> {
-    match POWERS_OF_TEN.get(exponent.max(0) as usize) {
-        Some(&power) => Ok(i256::from_i128(power as i128)),
-        None => i256::from_i128(10).checked_pow(exponent.unsigned_abs()).ok_or(Fault::Overflow),
-    }
-}
-
-fn wide_quotient(dividend: i256, divisor: i256) -> Computed<i128> {
-    let half: i256 = divisor.wrapping_abs() >> 1_u8;
-    let nudged = dividend.checked_add(if dividend.is_negative() { -half } else { half });
-    let quotient = nudged.and_then(|value| value.checked_div(divisor)?.to_i128());
-    quotient.filter(|value| value.unsigned_abs() <= LARGEST).ok_or(Fault::Overflow)
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -433,16 +240,6 @@ mod tests {
     use super::*;
 
     proptest! {
-        #[test]
-        fn a_short_quotient_is_the_same_as_any(
-            digits in any::<[i64; 2]>(), dropped in [0..64_u32, 0..64], scales in [0..=20, 0..=20],
-        ) {
-            let [a, b] = [0_usize, 1]
-                .map(|at| Decimal { digits: i128::from(digits[at]) >> dropped[at], scale: scales[at] });
-            let stored = |quotient: Computed| quotient?.digits_at(20);
-            prop_assert_eq!(stored(a.over_at(b, 20)), stored(a.over(b, 20)));
-        }
-
         #[test]
         fn a_decimal_becomes_the_float_that_its_text_does(
             digits in -(LARGEST as i128)..=LARGEST as i128, dropped in 0..127, scale in 0..=38,

@@ -6,13 +6,15 @@
 use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{ArrayRef, AsArray, Float64Array, Int32Array};
-use datafusion::arrow::datatypes::{DataType, Float64Type, i256};
+use datafusion::arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::Result;
 use datafusion::logical_expr::ScalarUDF;
+use num_bigint::BigInt;
 
-use super::casts::numeric_type;
-use super::decimal::{self, Computed, Decimal, Fault, MOST_DIGITS, Rounding};
-use super::numeric::{decimals, for_each_row, inexact_type, lost_float};
+use super::casts::{digits_of, fitting_type, numeric_type};
+use super::decimal::{Computed, Decimal, Fault, MOST_DIGITS, Rounding};
+use super::number::{self, Number, is_number, plain_numeric};
+use super::numeric::{decimals, for_each_row, lost_float, numbers};
 use super::{Definition, Kernel, Returns, define};
 use crate::error::{out_of_range, raise};
 
@@ -29,55 +31,67 @@ pub struct Exact {
     name: &'static str,
     arguments: usize,
     pub function: Arc<ScalarUDF>,
-    /// For one row, with no more than so many decimals.
-    pub compute: fn(&[Decimal], i32) -> Computed,
+    /// For one row.
+    pub compute: fn(Vec<Number>) -> Computed<Number>,
 }
 
 pub fn of_decimals(name: &str, arguments: usize) -> Option<&'static Exact> {
     OF_DECIMALS.iter().find(|own| own.name == name && own.arguments == arguments)
 }
 
+/// A second body is for operands and a result that all have 128 bits.
 macro_rules! exact {
-    ($name:literal as $own:literal, $returns:expr, |$($operand:ident),*; $most:pat_param| $body:expr) => {{
-        let kernel: Kernel = |args, to| decimals(args, to, |[$($operand),*], $most| $body);
+    ($name:literal as $own:literal, $returns:expr, |$($operand:ident),*| $body:expr $(, $short:expr)?) => {{
         const ARGUMENTS: usize = [$(stringify!($operand)),*].len();
+        fn compute([$($operand),*]: [Number; ARGUMENTS]) -> Computed<Number> {
+            $body
+        }
+        let kernel: Kernel = |args, to| {
+            $(if args.iter().map(|arg| arg.data_type()).chain([to]).all(is_short) {
+                return decimals::<ARGUMENTS>(args, to, $short);
+            })?
+            numbers(args, to, compute)
+        };
         Exact {
             name: $name,
             arguments: ARGUMENTS,
             function: of_exact_numbers::<ARGUMENTS>($own, $returns, kernel),
-            compute: |operands, $most| match *operands {
-                [$($operand),*] => $body,
-                _ => Err(Fault::Overflow),
-            },
+            compute: |operands| compute(operands.try_into().map_err(|_| Fault::Overflow)?),
         }
     }};
 }
 
+fn is_short(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Decimal128(..))
+}
+
 #[rustfmt::skip]
 static OF_DECIMALS: LazyLock<Vec<Exact>> = LazyLock::new(|| {
-    use Rounding::{Down, HalfAwayFromZero, TowardZero, Up};
-    let inexact: Returns = |types| Ok(inexact_type(types));
+    use Rounding::{Down, HalfAwayFromZero as Half, TowardZero, Up};
+    let plain: Returns = |_| Ok(plain_numeric());
     let widest: Returns = |_| Ok(DataType::Decimal128(MOST_DIGITS as u8, 0));
     let whole: Returns = |types| Ok(rounded_type(&types[0], Some(0)));
     let as_fine: Returns = |types| Ok(rounded_type(&types[0], None));
     vec![
-        exact!("ceil" as "numeric_ceil", whole, |x; _| Ok(x.rounded(0, Up))),
-        exact!("floor" as "numeric_floor", whole, |x; _| Ok(x.rounded(0, Down))),
-        exact!("round" as "numeric_round", whole, |x; _| Ok(x.rounded(0, HalfAwayFromZero))),
-        exact!("trunc" as "numeric_trunc", whole, |x; _| Ok(x.rounded(0, TowardZero))),
-        exact!("round" as "numeric_round_to", as_fine, |x, n; _| to_places(x, n, HalfAwayFromZero)),
-        exact!("trunc" as "numeric_trunc_to", as_fine, |x, n; _| to_places(x, n, TowardZero)),
-        exact!("signum" as "numeric_sign", whole, |x; _| Ok(Decimal::whole(x.digits.signum()))),
-        exact!("sqrt" as "numeric_sqrt", inexact, |x; most| decimal::sqrt(x, most)),
-        exact!("exp" as "numeric_exp", inexact, |x; most| decimal::exp(x, most)),
-        exact!("ln" as "numeric_ln", inexact, |x; most| decimal::ln(x, most)),
-        exact!("log10" as "numeric_log10", inexact, |x; most| decimal::log(Decimal::whole(10), x, most)),
-        exact!("log" as "numeric_log", inexact, |base, x; most| decimal::log(base, x, most)),
-        exact!("power" as "numeric_power", inexact, |x, y; most| decimal::power(x, y, most)),
-        exact!("div" as "div", widest, |x, y; _| whole_quotient(x, y)),
-        exact!("mod" as "numeric_mod", |types| Ok(remainder_type(types)), |x, y; _| remainder(x, y)),
-        exact!("factorial" as "numeric_factorial", widest, |n; _| factorial(n)),
-        exact!("width_bucket" as "numeric_bucket", widest, |x, a, b, n; _| bucket([x, a, b], n)),
+        exact!("ceil" as "numeric_ceil", whole, |x| Ok(x.rounded(0, Up)), |[x]| Ok(x.rounded(0, Up))),
+        exact!("floor" as "numeric_floor", whole, |x| Ok(x.rounded(0, Down)), |[x]| Ok(x.rounded(0, Down))),
+        exact!("round" as "numeric_round", whole, |x| Ok(x.rounded(0, Half)), |[x]| Ok(x.rounded(0, Half))),
+        exact!("trunc" as "numeric_trunc", whole, |x| Ok(x.rounded(0, TowardZero)), |[x]| Ok(x.rounded(0, TowardZero))),
+        exact!("round" as "numeric_round_to", as_fine, |x, n| Ok(x.rounded(places(&n), Half)), |[x, n]| Ok(x.rounded(short_places(n), Half))),
+        exact!("trunc" as "numeric_trunc_to", as_fine, |x, n| Ok(x.rounded(places(&n), TowardZero)), |[x, n]| Ok(x.rounded(short_places(n), TowardZero))),
+        exact!("signum" as "numeric_sign", whole, |x| Ok(x.sign()), |[x]| Ok(Decimal::whole(x.digits.signum()))),
+        exact!("abs" as "numeric_abs", |types| Ok(types[0].clone()), |x| Ok(x.magnitude()), |[x]| Ok(Decimal { digits: x.digits.abs(), ..x })),
+        exact!("trim_scale" as "__trim_scale", plain, |x| Ok(x.trimmed())),
+        exact!("sqrt" as "numeric_sqrt", plain, |x| number::sqrt(x)),
+        exact!("exp" as "numeric_exp", plain, |x| number::exp(x)),
+        exact!("ln" as "numeric_ln", plain, |x| number::ln(x)),
+        exact!("log10" as "numeric_log10", plain, |x| number::log(Number::whole(10), x)),
+        exact!("log" as "numeric_log", plain, |base, x| number::log(base, x)),
+        exact!("power" as "numeric_power", plain, |x, y| number::power(x, y)),
+        exact!("div" as "div", widest, |x, y| x.whole_quotient(y)),
+        exact!("mod" as "numeric_mod", |types| Ok(remainder_type(types)), |x, y| x.remainder(y), |[x, y]| remainder(x, y)),
+        exact!("factorial" as "numeric_factorial", plain, |n| factorial(&n)),
+        exact!("width_bucket" as "numeric_bucket", widest, |x, a, b, n| bucket([x, a, b], n.digits)),
     ]
 });
 
@@ -87,10 +101,7 @@ fn of_exact_numbers<const N: usize>(
     kernel: Kernel,
 ) -> Arc<ScalarUDF> {
     let accepts = |types: &[DataType]| {
-        let is_readable = |it: &DataType| {
-            (it.is_numeric() || it.is_string() || it.is_null())
-                && !matches!(it, DataType::Decimal256(..))
-        };
+        let is_readable = |it: &DataType| is_number(it) || it.is_string() || it.is_null();
         let fits = types.len() == N && types.iter().all(is_readable);
         fits.then(|| types.iter().map(numeric_type).collect())
     };
@@ -98,68 +109,64 @@ fn of_exact_numbers<const N: usize>(
         .build()
 }
 
-/// The type that holds a decimal once it is rounded, which can take another digit.
+/// The type that holds a `numeric` once it is rounded, which can take another digit.
 pub fn rounded_type(of: &DataType, places: Option<i32>) -> DataType {
-    let &DataType::Decimal128(precision, scale) = of else { return of.clone() };
-    let whole = i32::from(precision) - i32::from(scale) + 1;
-    let scale = places.unwrap_or(scale.into()).clamp(0, (MOST_DIGITS - whole).max(scale.into()));
-    DataType::Decimal128((whole + scale).clamp(1, MOST_DIGITS) as u8, scale as i8)
+    match (digits_of(of), places) {
+        (Some((whole, _)), Some(places)) => fitting_type(whole + 1, places.max(0)),
+        (Some((whole, own)), None) => fitting_type(whole + 1, own),
+        (None, Some(places)) => fitting_type(MOST_DIGITS, places.max(0)),
+        (None, None) => of.clone(),
+    }
 }
 
-fn to_places(value: Decimal, places: Decimal, rounding: Rounding) -> Computed {
-    let places = places.digits.clamp((-2 * MOST_DIGITS).into(), MOST_DIGITS.into()) as i32;
-    let rounded = value.rounded(places, rounding);
-    Ok(rounded
-        .digits_at(places.max(0))
-        .map_or(rounded, |digits| Decimal { digits, scale: places.max(0) }))
+/// PostgreSQL takes a count that is further from zero for this one.
+const MOST_PLACES: i32 = 2_000;
+
+fn places(count: &Number) -> i32 {
+    count.to_decimal().map_or(MOST_PLACES, short_places)
 }
 
-fn whole_quotient(dividend: Decimal, divisor: Decimal) -> Computed {
-    let [dividend, divisor] = Decimal::aligned([dividend, divisor])?;
-    let quotient = dividend.checked_div(divisor).ok_or(Fault::DivisionByZero)?;
-    quotient.to_i128().map(Decimal::whole).ok_or(Fault::Overflow)
+fn short_places(count: Decimal) -> i32 {
+    count.digits.clamp((-MOST_PLACES).into(), MOST_PLACES.into()) as i32
 }
 
 fn remainder(dividend: Decimal, divisor: Decimal) -> Computed {
     let scale = dividend.scale.max(divisor.scale);
-    let digits = match (dividend.digits_at(scale), divisor.digits_at(scale)) {
-        (Ok(dividend), Ok(divisor)) => dividend.checked_rem(divisor),
-        _ => {
-            let [dividend, divisor] = Decimal::aligned([dividend, divisor])?;
-            dividend.checked_rem(divisor).and_then(i256::to_i128)
-        }
-    };
-    Ok(Decimal { digits: digits.ok_or(Fault::DivisionByZero)?, scale })
+    match (dividend.digits_at(scale), divisor.digits_at(scale)) {
+        (Ok(dividend), Ok(divisor)) => Ok(Decimal {
+            digits: dividend.checked_rem(divisor).ok_or(Fault::DivisionByZero)?,
+            scale,
+        }),
+        _ => Number::from(dividend).remainder(divisor.into())?.to_decimal().ok_or(Fault::Overflow),
+    }
 }
 
 /// A remainder is no larger than either operand.
 fn remainder_type(operands: &[DataType]) -> DataType {
-    let [DataType::Decimal128(p1, s1), DataType::Decimal128(p2, s2)] = *operands else {
-        return decimal::UNCONSTRAINED;
-    };
-    let (whole, scale) = ((p1 as i8 - s1).min(p2 as i8 - s2), s1.max(s2));
-    DataType::Decimal128((whole + scale).max(1) as u8, scale)
+    match (digits_of(&operands[0]), digits_of(&operands[1])) {
+        (Some(one), Some(other)) => fitting_type(one.0.min(other.0), one.1.max(other.1)),
+        _ => plain_numeric(),
+    }
 }
 
-fn factorial(count: Decimal) -> Computed {
-    let product = (2..=count.digits).try_fold(1, i128::checked_mul);
-    product.filter(|_| count.digits >= 0).map(Decimal::whole).ok_or(Fault::Overflow)
+fn factorial(count: &Number) -> Computed<Number> {
+    /// That of the next has more digits than a `numeric` can.
+    const GREATEST: u32 = 32_177;
+    let count = u32::try_from(&count.digits).ok().filter(|count| *count <= GREATEST);
+    Ok(Number::whole((2..=count.ok_or(Fault::Overflow)?).product::<BigInt>()))
 }
 
-fn bucket(numbers: [Decimal; 3], count: Decimal) -> Computed {
-    let [value, start, end] = Decimal::aligned(numbers)?;
-    if count.digits < 1 || start == end {
+fn bucket(numbers: [Number; 3], count: BigInt) -> Computed<Number> {
+    let ([value, start, end], _) = Number::aligned(numbers);
+    if count <= BigInt::ZERO || start == end {
         return Err(Fault::Buckets);
     }
     let (from, to, at) = if start < end { (start, end, value) } else { (-start, -end, -value) };
-    let before = match at {
-        _ if at < from => Some(-1),
-        _ if at >= to => Some(count.digits),
-        _ => (at.checked_sub(from))
-            .and_then(|offset| offset.checked_mul(i256::from_i128(count.digits)))
-            .and_then(|scaled| scaled.checked_div(to.checked_sub(from)?)?.to_i128()),
-    };
-    before.map(|before| Decimal::whole(before + 1)).ok_or(Fault::Overflow)
+    Ok(Number::whole(match at {
+        _ if at < from => BigInt::ZERO,
+        _ if at >= to => count + 1,
+        _ => (at - &from) * count / (to - from) + 1,
+    }))
 }
 
 fn doubles(types: &[DataType], count: usize) -> Option<Vec<DataType>> {

@@ -4,9 +4,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, Decimal128Array, PrimitiveArray, StringViewArray,
-};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, PrimitiveArray};
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::datatypes::{
     ArrowPrimitiveType, DataType, Decimal128Type, Float32Type, Float64Type, Int64Type,
@@ -15,68 +13,59 @@ use datafusion::common::{DataFusionError, Result, internal_err};
 use datafusion::logical_expr::{Operator, ScalarUDF};
 use pivotwell_protocol::{Error, SqlState};
 
-use super::decimal::{Computed, Decimal, Fault, MOST_DIGITS, QUOTIENT_SCALE};
+use super::casts::to_number;
+use super::decimal::{Computed, Decimal, Fault};
+use super::number::{
+    Number, Numbers, is_fraction, is_plain_numeric, plain_numeric, plain_numerics,
+};
 use super::{Definition, Function, Kernel, as_given, define};
 use crate::error::{out_of_range, raise};
 
-pub const ALL: [&Function; 8] =
-    [&ADD, &SUBTRACT, &MULTIPLY, &DIVIDE, &REMAINDER, &NEGATE, &MAGNITUDE, &QUOTIENT_TEXT];
+pub const ALL: [&Function; 7] =
+    [&ADD, &SUBTRACT, &MULTIPLY, &DIVIDE, &REMAINDER, &NEGATE, &MAGNITUDE];
 
-/// `+`, `-` or `*` of two `bigint`s, or of two floats of one width.
+/// `+`, `-` or `*` of two `bigint`s, two floats of one width, or two `numeric`s.
 macro_rules! checked {
-    ($args:expr, $to:expr, $op:expr, $integers:expr, $floats:expr) => {
+    ($args:expr, $to:expr, $op:expr, $integers:expr, $floats:expr, $numbers:expr) => {
         match $to {
             DataType::Int64 => pairs::<Int64Type>($args, $integers, |_, _| Err(too_big())),
             DataType::Float32 => floats::<Float32Type>($args, $op, $floats),
-            _ => floats::<Float64Type>($args, $op, $floats),
+            DataType::Float64 => floats::<Float64Type>($args, $op, $floats),
+            _ => numbers($args, $to, $numbers),
         }
     };
 }
 
 pub static ADD: Function = LazyLock::new(|| {
     operator("checked_add", |args, to| {
-        checked!(args, to, Operator::Plus, i64::overflowing_add, |a, b| a + b)
+        checked!(args, to, Operator::Plus, i64::overflowing_add, |a, b| a + b, |[a, b]| Ok(
+            a.plus(b)
+        ))
     })
 });
 
 pub static SUBTRACT: Function = LazyLock::new(|| {
     operator("checked_sub", |args, to| {
-        checked!(args, to, Operator::Minus, i64::overflowing_sub, |a, b| a - b)
+        checked!(args, to, Operator::Minus, i64::overflowing_sub, |a, b| a - b, |[a, b]| Ok(
+            a.minus(b)
+        ))
     })
 });
 
 pub static MULTIPLY: Function = LazyLock::new(|| {
-    operator("checked_mul", |args, to| match to {
-        DataType::Decimal128(..) => decimals(args, to, |[a, b], most| a.times(b, most)),
-        _ => checked!(args, to, Operator::Multiply, i64::overflowing_mul, |a, b| a * b),
+    operator("checked_mul", |args, to| {
+        checked!(args, to, Operator::Multiply, i64::overflowing_mul, |a, b| a * b, |[a, b]| Ok(
+            a.times(&b)
+        ))
     })
 });
 
 pub static DIVIDE: Function = LazyLock::new(|| {
     operator("checked_div", |args, to| match to {
-        DataType::Decimal128(..) => decimals(args, to, |[a, b], most| a.over_at(b, most)),
+        _ if is_plain_numeric(to) => numbers(args, to, |[a, b]| a.over(&b)),
         DataType::Float32 => floats::<Float32Type>(args, Operator::Divide, |a, b| a / b),
         _ => floats::<Float64Type>(args, Operator::Divide, |a, b| a / b),
     })
-});
-
-/// The text of a quotient of two decimals, with as many decimals as PostgreSQL gives it.
-pub static QUOTIENT_TEXT: Function = LazyLock::new(|| {
-    define(
-        "__quotient_text",
-        as_given,
-        |_| Ok(DataType::Utf8View),
-        |args, _| {
-            let [above, below] = [0, 1].map(|at| args[at].as_primitive::<Decimal128Type>());
-            let text = |(dividend, divisor)| {
-                let dividend = Decimal::stored(dividend, above.data_type());
-                let quotient = dividend.over(Decimal::stored(divisor, below.data_type()), i32::MAX);
-                quotient.map(|it| it.to_string())
-            };
-            let texts = above.iter().zip(below).map(|(a, b)| a.zip(b).map(text).transpose());
-            Ok(Arc::new(texts.collect::<Computed<StringViewArray>>()?))
-        },
-    )
 });
 
 pub static REMAINDER: Function = LazyLock::new(|| {
@@ -120,31 +109,22 @@ pub static NEGATE: Function = LazyLock::new(|| {
     )
 });
 
-/// Typing has made the operands two decimals, or two of one other type.
+/// Typing has made the operands two `numeric`s, or two of one other type.
 fn operator(name: &'static str, kernel: Kernel) -> Arc<ScalarUDF> {
     let accepts = |types: &[DataType]| match types {
-        [DataType::Decimal128(..), DataType::Decimal128(..)] => as_given(types),
+        [one, other] if is_fraction(one) && is_fraction(other) => as_given(types),
         [DataType::Int64 | DataType::Float32 | DataType::Float64, other] => {
             as_given(types).filter(|_| *other == types[0])
         }
         _ => None,
     };
     let returns = |types: &[DataType]| match types {
-        [DataType::Decimal128(..), _] => Ok(inexact_type(types)),
+        [exact, _] if is_fraction(exact) => Ok(plain_numeric()),
         [same, _] => Ok(same.clone()),
         _ => internal_err!("arithmetic takes two operands"),
     };
     Definition { spreads_constants: false, ..Definition::new(name, accepts, returns, kernel) }
         .build()
-}
-
-/// The type of a rounded result of these decimals.
-pub fn inexact_type(operands: &[DataType]) -> DataType {
-    let scales = operands.iter().map(|operand| match operand {
-        DataType::Decimal128(_, scale) => *scale,
-        _ => 0,
-    });
-    DataType::Decimal128(MOST_DIGITS as u8, scales.fold(QUOTIENT_SCALE, i8::max))
 }
 
 fn too_big() -> DataFusionError {
@@ -187,11 +167,32 @@ pub fn for_each_row<T: ArrowPrimitiveType>(
     Ok(PrimitiveArray::new(values.into(), nulls))
 }
 
-/// `compute` is told how many decimals the result has room for.
+/// A function of exact numbers of any types.
+pub fn numbers<const N: usize>(
+    args: &[ArrayRef],
+    to: &DataType,
+    compute: impl Fn([Number; N]) -> Computed<Number>,
+) -> Result<ArrayRef> {
+    let columns = args.iter().map(Numbers::of).collect::<Result<Vec<_>>>()?;
+    let (rows, nulls) = rows_and_nulls(args);
+    let result = |row| {
+        if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
+            return Ok(None);
+        }
+        let mut operands: [Number; N] = std::array::from_fn(|_| Number::default());
+        for (operand, column) in operands.iter_mut().zip(&columns) {
+            *operand = column.get(row)?;
+        }
+        Ok(Some(compute(operands)?))
+    };
+    to_number(&plain_numerics((0..rows).map(result))?, to)
+}
+
+/// The same in 128 bits, where the operands and the result all have a stated scale.
 pub fn decimals<const N: usize>(
     args: &[ArrayRef],
     to: &DataType,
-    compute: impl Fn([Decimal; N], i32) -> Computed,
+    compute: impl Fn([Decimal; N]) -> Computed,
 ) -> Result<ArrayRef> {
     let columns: Option<Vec<_>> =
         args.iter().map(|arg| arg.as_primitive_opt::<Decimal128Type>()).collect();
@@ -200,8 +201,9 @@ pub fn decimals<const N: usize>(
         return internal_err!("{N} decimals were expected");
     };
     let results: Decimal128Array = for_each_row(args, |row| {
-        let operands = columns.map(|it| Decimal::stored(at(it.values(), row), it.data_type()));
-        Ok(compute(operands, scale.into())?.digits_at(scale.into())?)
+        let operands =
+            columns.map(|it| Decimal { digits: at(it.values(), row), scale: it.scale().into() });
+        Ok(compute(operands)?.digits_at(scale.into())?)
     })?;
     Ok(Arc::new(results.with_data_type(to.clone())))
 }

@@ -1,4 +1,4 @@
-//! How arrays, rows and `jsonb` compare.
+//! How arrays, rows, `jsonb` and plain `numeric`s compare.
 //!
 //! Arrow compares what is inside them by its bits, and puts NULL first. To PostgreSQL a NULL item
 //! or field is the greatest value, and every other compares as it would alone.
@@ -18,6 +18,7 @@ use super::arguments::{BYTES, failure, strictly};
 use super::arrays::{as_list, item_type};
 use super::conversion::cast;
 use super::json::{self, Json, json_texts};
+use super::number::{is_plain_numeric, numeric_keys};
 use super::{Function, as_given, cast_like, define, time};
 
 pub const ALL: [&Function; 3] = [&ORDER_KEY, &KEYED, &OF_KEYED];
@@ -71,7 +72,7 @@ pub fn is_equal_by_key(data_type: &DataType) -> bool {
     let varies = |inner: &DataType| inner.is_floating() || is_equal_by_key(inner);
     is_ordered_by_key(data_type)
         && match data_type {
-            _ if Json::of(data_type).is_some() => true,
+            _ if Json::of(data_type).is_some() || is_plain_numeric(data_type) => true,
             DataType::Struct(fields) => fields.iter().any(|field| varies(field.data_type())),
             other => item_type(other).is_some_and(varies),
         }
@@ -99,6 +100,9 @@ pub fn check_comparable(data_type: &DataType) -> Result<()> {
 }
 
 pub fn order_keys(values: &ArrayRef) -> Result<BinaryViewArray> {
+    if is_plain_numeric(values.data_type()) {
+        return numeric_keys(values);
+    }
     let nulls = values.logical_nulls();
     let values = comparable(values)?;
     let rows = encoding(values.data_type())?.convert_columns(&[values])?;
@@ -115,6 +119,7 @@ fn comparable(values: &ArrayRef) -> Result<ArrayRef> {
                 json::binary::order_key(json::parse(row.text(0))?).map(Some)
             })?
         }
+        plain if is_plain_numeric(plain) => Arc::new(numeric_keys(values)?),
         floats if floats.is_floating() => {
             let plain = |float: f64| if float.is_nan() { f64::NAN } else { float + 0.0 };
             let doubles = cast(values, &DataType::Float64)?;

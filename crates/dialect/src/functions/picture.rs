@@ -2,13 +2,14 @@
 
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray};
-use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
+use datafusion::arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::{Result, not_impl_err};
 
-use super::casts::{numeric_type, to_number};
+use super::casts::to_number;
 use super::conversion::cast;
-use super::decimal::{Decimal, QUOTIENT_SCALE, scaled_quotient};
+use super::decimal::{Decimal, Rounding};
+use super::number::{Number, Numbers, plain_numeric};
 use super::text::{texts, two_texts};
 use super::{Function, define};
 
@@ -68,15 +69,14 @@ impl Picture {
     }
 
     /// What each place for a digit shows, if anything, and whether the number is negative.
-    fn fill(&self, unscaled: i128, scale: i8) -> Result<(Vec<Option<char>>, bool)> {
+    fn fill(&self, value: Number) -> Result<(Vec<Option<char>>, bool)> {
         let [whole, fraction] = self.digits();
-        let kept = fraction.len().min(scale.max(0) as usize);
-        let rounded = scaled_quotient(unscaled, 0, 10_i128.pow(scale.max(0) as u32 - kept as u32))?;
-        let digits = rounded.unsigned_abs().to_string() + &"0".repeat(fraction.len() - kept);
+        let rounded = value.rounded(fraction.len() as i32, Rounding::HalfAwayFromZero);
+        let digits = rounded.digits.magnitude().to_string();
         let digits = digits.trim_start_matches('0');
         let count = whole.len() + fraction.len();
         let Some(zeros) = count.checked_sub(digits.len()).filter(|_| !whole.is_empty()) else {
-            return Ok((vec![Some('#'); count], rounded < 0));
+            return Ok((vec![Some('#'); count], rounded.is_negative()));
         };
         let padded: Vec<char> = std::iter::repeat_n('0', zeros).chain(digits.chars()).collect();
         let forced = whole.iter().position(|zero| *zero).unwrap_or(whole.len());
@@ -88,12 +88,12 @@ impl Picture {
         };
         let first = if first == end { first.saturating_sub(1) } else { first };
         let shown = |(at, digit)| (first..end).contains(&at).then_some(digit);
-        Ok((padded.iter().copied().enumerate().map(shown).collect(), rounded < 0))
+        Ok((padded.iter().copied().enumerate().map(shown).collect(), rounded.is_negative()))
     }
 
     /// A sign that comes before the digits, or has no place, moves up to the first of them.
-    fn print(&self, unscaled: i128, scale: i8, has_sign: bool) -> Result<String> {
-        let (digits, is_negative) = self.fill(unscaled, scale)?;
+    fn print(&self, value: Number, has_sign: bool) -> Result<String> {
+        let (digits, is_negative) = self.fill(value)?;
         let is_negative = is_negative || has_sign;
         let floats = match self.places.iter().position(|place| matches!(place, Place::Sign(_))) {
             None => Some(' '),
@@ -134,7 +134,7 @@ impl Picture {
         }
         match Decimal::parse(&format!("{value:.places$}")).filter(|read| read.value.scale >= 0) {
             Some(read) if room > 0 || !self.places.contains(&Place::Point) => {
-                self.print(read.value.digits, read.value.scale as i8, value.is_sign_negative())
+                self.print(read.value.into(), value.is_sign_negative())
             }
             _ => not_impl_err!("{value} has too many digits for a template; cast it to numeric"),
         }
@@ -178,16 +178,11 @@ pub fn print(args: &[ArrayRef]) -> Result<ArrayRef> {
         let texts = rows.map(|(value, template)| value.zip(template).map(print).transpose());
         return Ok(Arc::new(texts.collect::<Result<StringViewArray>>()?));
     }
-    let numbers = to_number(&args[0], &numeric_type(args[0].data_type()))?;
-    let numbers = match numbers.data_type() {
-        DataType::Decimal128(_, 0..) => numbers,
-        _ => cast(&numbers, &DataType::Decimal128(38, QUOTIENT_SCALE))?,
-    };
-    let numbers = numbers.as_primitive::<Decimal128Type>();
-    let rows = numbers.iter().zip(args[1].as_string_view()).map(|(number, template)| {
-        let print =
-            |(number, template)| Picture::parse(template)?.print(number, numbers.scale(), false);
-        number.zip(template).map(print).transpose()
+    let numerics = to_number(&args[0], &plain_numeric())?;
+    let numbers = Numbers::of(&numerics)?;
+    let rows = args[1].as_string_view().iter().enumerate().map(|(row, template)| {
+        let print = |template| Picture::parse(template)?.print(numbers.get(row)?, false);
+        template.filter(|_| numerics.is_valid(row)).map(print).transpose()
     });
     Ok(Arc::new(rows.collect::<Result<StringViewArray>>()?))
 }
@@ -196,7 +191,7 @@ static TO_NUMBER: Function = LazyLock::new(|| {
     define(
         "to_number",
         two_texts,
-        |_| Ok(DataType::Decimal128(38, QUOTIENT_SCALE)),
+        |_| Ok(plain_numeric()),
         |args, to| {
             let rows =
                 (0..args[0].len()).map(|row| match texts(args, row).collect::<Vec<_>>()[..] {

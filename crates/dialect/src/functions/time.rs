@@ -124,7 +124,7 @@ impl Kind {
             DataType::Interval(_) | DataType::Duration(_) => Self::Span,
             whole if whole.is_integer() => Self::Int,
             float if float.is_floating() => Self::Float,
-            decimal if decimal.is_decimal() => Self::Exact,
+            exact if super::is_fraction(exact) => Self::Exact,
             text if text.is_string() => Self::Text,
             _ => return None,
         })

@@ -3,18 +3,18 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    AccessExpr, BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr,
-    Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArgumentList,
-    FunctionArguments, Ident, ObjectName, TypedString, UnaryOperator, Value, visit_expressions,
-    visit_expressions_mut,
+    AccessExpr, ArrayElemTypeDef, BinaryOperator, CastKind, CharacterLength, DataType,
+    ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
+    FunctionArgumentList, FunctionArguments, Ident, ObjectName, TypedString, UnaryOperator, Value,
+    visit_expressions, visit_expressions_mut,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
 use crate::functions::{
-    Decimal, FIRST_BYTES, Kind, LISTS, LONG_NUMBER, OF_KIND, PERCENTILE_RANK, SORT_LIST,
-    TO_CHARACTER, TO_NUMERIC, TO_VARYING, UNTYPED,
+    FIRST_BYTES, Kind, LISTS, OF_KIND, PERCENTILE_RANK, PROVISIONAL, SORT_LIST, TO_CHARACTER,
+    TO_NUMERIC, TO_VARYING, UNTYPED,
 };
 use crate::names::folded;
 use crate::parse::take;
@@ -249,6 +249,11 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
         {
             call(TO_NUMERIC.name(), vec![value])
         }
+        DataType::Array(_)
+            if !is_placeholder && let Some(lists) = of_plain_numerics(&data_type) =>
+        {
+            call(PROVISIONAL.name(), vec![cast(value, lists)])
+        }
         // DataFusion cannot compare a decimal whose scale is negative.
         DataType::Numeric(ExactNumberInfo::PrecisionAndScale(digits, scale @ ..0))
         | DataType::Decimal(ExactNumberInfo::PrecisionAndScale(digits, scale @ ..0)) => {
@@ -283,6 +288,22 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
     }
 }
 
+/// The final type of a plain `numeric`, or of arrays of it.
+fn of_plain_numerics(written: &DataType) -> Option<DataType> {
+    match written {
+        DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) => {
+            Some(DataType::Custom(vec![Ident::new(super::hooks::PLAIN_NUMERIC)].into(), vec![]))
+        }
+        DataType::Array(
+            ArrayElemTypeDef::SquareBracket(item, _) | ArrayElemTypeDef::AngleBracket(item),
+        ) => Some(DataType::Array(ArrayElemTypeDef::SquareBracket(
+            of_plain_numerics(item)?.into(),
+            None,
+        ))),
+        _ => None,
+    }
+}
+
 /// The room in the types of PostgreSQL's catalog that are `text` here.
 fn bytes_of(data_type: &ObjectName) -> Option<u64> {
     match &*folded(data_type.0.last()?.as_ident()?) {
@@ -297,24 +318,14 @@ fn cut_short(function: &str, value: Expr, length: u64) -> Expr {
     call(function, vec![cast(value, DataType::Text), length])
 }
 
-/// `None` if a `numeric` holds the constant as it is written. It may do so without its last zeros.
+/// The planner reads no constant of more than 76 digits, and gives those of more than 38 another type.
 fn long_number(constant: &Value) -> Option<Expr> {
     let Value::Number(digits, _) = constant else { return None };
     let exponent = digits.split_once(['e', 'E']).map(|(_, exponent)| exponent.parse::<i16>());
     let exponent = exponent.map_or(0, |it| it.map_or(usize::MAX, |it| it.unsigned_abs().into()));
-    if digits.len().saturating_add(exponent) <= 38 {
-        return None;
-    }
-    let exact =
-        Decimal::parse(digits).filter(|read| read.is_exact).map(|read| read.value.trimmed());
-    Some(match exact.filter(|value| value.to_scalar().is_some()) {
-        Some(Decimal { digits, scale }) => {
-            Expr::value(Value::Number(format!("{digits}e{}", -scale), false))
-        }
-        None => {
-            call(LONG_NUMBER.name(), vec![Expr::value(Value::SingleQuotedString(digits.into()))])
-        }
-    })
+    let read =
+        || call(TO_NUMERIC.name(), vec![Expr::value(Value::SingleQuotedString(digits.into()))]);
+    (digits.len().saturating_add(exponent) > 38).then(read)
 }
 
 fn function_call(mut function: Function) -> Result<Expr> {
@@ -373,6 +384,7 @@ fn function_call(mut function: Function) -> Result<Expr> {
         ("percentile_disc", [fraction]) if function.within_group.len() == 1 => {
             discrete_percentile(take(fraction), &function)
         }
+        ("to_number", _) => call(PROVISIONAL.name(), vec![Expr::Function(function)]),
         ("mode", []) if function.within_group.len() == 1 => {
             call("most_frequent", vec![sorted_group(&function)])
         }

@@ -15,8 +15,13 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::arrays;
 use crate::functions::time::{self, INTERVAL};
-use crate::functions::{Json, MOST_DIGITS, MULTIPLY, UNCONSTRAINED, UNTYPED, UUID};
+use crate::functions::{
+    Json, MOST_DIGITS, MULTIPLY, PROVISIONAL, PROVISIONAL_NUMERIC, UNTYPED, UUID, plain_numeric,
+};
 use crate::names::folded;
+
+/// The name of the final type of a plain `numeric`.
+pub const PLAIN_NUMERIC: &str = "__numeric";
 
 #[derive(Debug)]
 pub struct Hooks;
@@ -28,7 +33,7 @@ impl TypePlanner for Hooks {
             Sql::Float(ExactNumberInfo::Precision(..=24)) => DataType::Float32,
             Sql::Float(_) => DataType::Float64,
             Sql::Numeric(ExactNumberInfo::None) | Sql::Decimal(ExactNumberInfo::None) => {
-                UNCONSTRAINED
+                PROVISIONAL_NUMERIC
             }
             Sql::CharacterVarying(_) | Sql::Character(_) => DataType::Utf8View,
             Sql::JSON => Json::Text.data_type(),
@@ -37,6 +42,7 @@ impl TypePlanner for Hooks {
             Sql::Custom(name, _) => {
                 match name.0.last().and_then(|it| it.as_ident()).map(folded).as_deref() {
                     Some("name" | "char" | "bpchar") => DataType::Utf8View,
+                    Some(PLAIN_NUMERIC) => plain_numeric(),
                     Some("oid" | "xid") => DataType::Int64,
                     _ => return Ok(None),
                 }
@@ -79,7 +85,7 @@ impl ExprPlanner for Hooks {
         let right = typed_placeholder(pair.right, &pair.op, &left, schema);
         let pair = RawBinaryExpr { left, right, ..pair };
         let scale = |operand: &Expr| match operand.get_type(schema) {
-            Ok(DataType::Decimal128(_, scale)) => i32::from(scale),
+            Ok(DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale)) => i32::from(scale),
             _ => 0,
         };
         Ok(PlannerResult::Planned(match &pair.op {
@@ -93,7 +99,7 @@ impl ExprPlanner for Hooks {
             }
             // The planner refuses a product of more decimals than a type can have.
             BinaryOperator::Multiply if scale(&pair.left) + scale(&pair.right) > MOST_DIGITS => {
-                MULTIPLY.call(vec![pair.left, pair.right])
+                PROVISIONAL.call(vec![MULTIPLY.call(vec![pair.left, pair.right])])
             }
             _ => match time_operator(&pair, schema) {
                 Some(function) => function.call(vec![pair.left, pair.right]),

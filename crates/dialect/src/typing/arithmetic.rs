@@ -12,7 +12,8 @@ use super::implicit::Meeting;
 use super::math::of_constants;
 use super::numbers::{self, nearest_type};
 use crate::functions::{
-    ADD, DIVIDE, Decimal, MULTIPLY, NEGATE, QUOTIENT_SCALE, REMAINDER, SUBTRACT, of_decimals, time,
+    ADD, DIVIDE, Decimal, MULTIPLY, NEGATE, PROVISIONAL_NUMERIC, REMAINDER, SUBTRACT, digits_of,
+    fitting_type, is_fraction, is_plain_numeric, of_decimals, time,
 };
 
 pub fn arithmetic(
@@ -36,7 +37,7 @@ pub fn arithmetic(
     if result.is_integer() {
         return integer(left, op, right, &types, &result, schema);
     }
-    if result.is_decimal() {
+    if is_fraction(&result) {
         return decimal(left, op, right, &types, schema);
     }
     let checked = match op {
@@ -51,7 +52,9 @@ pub fn arithmetic(
 
 pub fn negation(operand: Expr, schema: &DFSchema) -> Result<Expr> {
     match operand.get_type(schema)? {
-        whole if whole.is_integer() => arithmetic(lit(0_i16), Operator::Minus, operand, schema),
+        exact if exact.is_integer() || is_plain_numeric(&exact) => {
+            arithmetic(lit(0_i16), Operator::Minus, operand, schema)
+        }
         float if float.is_floating() => coerce(NEGATE.call(vec![operand]), schema),
         span if span.is_temporal() => {
             super::time::call(time::function("time_negate"), vec![operand], schema)
@@ -163,35 +166,53 @@ fn decimal(
         }
     };
     let operands = [exact(left, &types[0], &types[1])?, exact(right, &types[1], &types[0])?];
-    let (DataType::Decimal128(p1, s1), DataType::Decimal128(p2, s2)) =
-        (operands[0].get_type(schema)?, operands[1].get_type(schema)?)
-    else {
-        let [left, right] = operands;
-        return coerce(binary_expr(left, op, right), schema);
-    };
-    let constant = match op {
-        Operator::Divide => of_constants(&operands, |it, most| it[0].over(it[1], most)),
-        Operator::Multiply => of_constants(&operands, |it, most| it[0].times(it[1], most)),
-        _ => None,
-    };
+    let constant = of_constants(&operands, |mut both| {
+        let (other, one) = (both.swap_remove(1), both.swap_remove(0));
+        match op {
+            Operator::Plus => Ok(one.plus(other)),
+            Operator::Minus => Ok(one.minus(other)),
+            Operator::Multiply => Ok(one.times(&other)),
+            Operator::Divide => one.over(&other),
+            _ => one.remainder(other),
+        }
+    });
+    let is_short = is_short(&operands[0].get_type(schema)?, op, &operands[1].get_type(schema)?);
     Ok(match (constant, op, of_decimals("mod", 2)) {
         (Some(constant), ..) => constant,
-        (_, Operator::Divide, _) => DIVIDE.call(operands.into()),
         // DataFusion takes any remainder by 1 for 0.
         (_, Operator::Modulo, Some(remainder)) => remainder.function.call(operands.into()),
-        (_, Operator::Multiply, _) if s1 + s2 > QUOTIENT_SCALE && p1 + p2 >= 38 => {
-            MULTIPLY.call(operands.into())
-        }
-        _ => {
+        _ if is_short => {
             let [left, right] = operands;
             coerce(binary_expr(left, op, right), schema)?
         }
+        (_, Operator::Plus, _) => ADD.call(operands.into()),
+        (_, Operator::Minus, _) => SUBTRACT.call(operands.into()),
+        (_, Operator::Multiply, _) => MULTIPLY.call(operands.into()),
+        _ => DIVIDE.call(operands.into()),
     })
+}
+
+/// Whether the result has 128 bits, and a scale that these types tell.
+fn is_short(left: &DataType, op: Operator, right: &DataType) -> bool {
+    let digits = |of: &DataType| digits_of(of).filter(|_| matches!(of, DataType::Decimal128(..)));
+    let Some((one, other)) = digits(left).zip(digits(right)) else { return false };
+    let result = match op {
+        Operator::Plus | Operator::Minus => {
+            fitting_type(one.0.max(other.0) + 1, one.1.max(other.1))
+        }
+        Operator::Multiply => fitting_type(one.0 + other.0 + 1, one.1 + other.1),
+        _ => return false,
+    };
+    result.is_decimal()
 }
 
 /// An integer constant with the scale of `like`, which spares each row a rescaling.
 fn at_scale_of(whole: &Expr, like: &DataType) -> Option<Expr> {
-    let &DataType::Decimal128(_, scale) = like else { return None };
+    let scale = match *like {
+        PROVISIONAL_NUMERIC => return None,
+        DataType::Decimal128(_, scale) => scale,
+        _ => return None,
+    };
     let digits = Decimal::of_scalar(whole.as_literal()?)?.digits_at(scale.into()).ok()?;
     Decimal { digits, scale: scale.into() }.to_scalar().map(lit)
 }

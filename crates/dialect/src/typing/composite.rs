@@ -14,8 +14,9 @@ use super::implicit::is_quoted;
 use super::unify::common_type;
 use crate::algebra::balanced;
 use crate::functions::{
-    CAST_ITEMS, CONCATENATION, JSON_SCALAR, Json, PRINT, QUOTIENT_SCALE, READ_ARRAY, TEXT, TO_JSON,
-    TO_UUID, UUID, failure, is_printed, is_row, item_type,
+    CAST_ITEMS, CONCATENATION, JSON_SCALAR, Json, PRINT, READ_ARRAY, TEXT, TO_JSON, TO_UUID, UUID,
+    failure, holds_plain_numeric, is_fraction, is_number, is_plain_numeric, is_printed, is_row,
+    item_type, plain_numeric,
 };
 use crate::local_time::casts_time;
 
@@ -23,7 +24,16 @@ use crate::local_time::casts_time;
 pub fn concerns(from: &DataType, to: &DataType) -> bool {
     let is_own = |it: &DataType| *it == UUID || Json::of(it).is_some() || item_type(it).is_some();
     !from.is_null()
-        && (is_own(to) || Json::of(from).is_some() || to.is_string() && is_printed(from))
+        && (is_own(to)
+            || Json::of(from).is_some()
+            || to.is_string() && is_printed(from)
+            || are_records(from, to))
+}
+
+/// Whether both are structs, of which Arrow cannot cast a field.
+fn are_records(from: &DataType, to: &DataType) -> bool {
+    let is_record = |it: &DataType| matches!(it, DataType::Struct(_)) && !is_plain_numeric(it);
+    is_record(from) && is_record(to) && (holds_plain_numeric(from) || holds_plain_numeric(to))
 }
 
 /// Arrow has casts that mean nothing in SQL, such as of any value to a list of it.
@@ -43,7 +53,7 @@ fn can_cast(from: &DataType, to: &DataType) -> bool {
         }
         _ if from.is_null() || from.is_string() || to.is_string() => true,
         (_, None, None) => match (Json::of(from), Json::of(to)) {
-            (Some(Json::Binary), None) => to.is_numeric() || *to == DataType::Boolean,
+            (Some(Json::Binary), None) => is_number(to) || *to == DataType::Boolean,
             (None, None) => from.is_binary() == to.is_binary() && (*from == UUID) == (*to == UUID),
             (from, to) => from.is_some() && to.is_some(),
         },
@@ -59,7 +69,7 @@ pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Expr {
         _ if Json::of(to).is_some() => TO_JSON.call(vec![value, like()]),
         _ if Json::of(from).is_some() => {
             let text = json_scalar(value, *to == DataType::Boolean);
-            let exact = if to.is_integer() { DataType::Decimal128(38, 18) } else { TEXT };
+            let exact = if to.is_integer() { plain_numeric() } else { TEXT };
             expr::convert(expr::convert(text, &TEXT, &exact), &exact, to)
         }
         _ if *to == UUID => TO_UUID.call(vec![expr::convert(value, from, &TEXT)]),
@@ -74,6 +84,7 @@ pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Expr {
             other if from != to && casts_time(from, to) => cast(other, to.clone()),
             other => CAST_ITEMS.call(vec![other, like()]),
         },
+        _ if are_records(from, to) => CAST_ITEMS.call(vec![value, like()]),
         _ => cast(value, to.clone()),
     }
 }
@@ -96,7 +107,7 @@ fn list_of(item: &DataType) -> DataType {
 pub fn for_quoted(beside: &DataType) -> DataType {
     match item_type(beside) {
         Some(item) => list_of(&for_quoted(item)),
-        None if beside.is_decimal() => DataType::Decimal128(38, QUOTIENT_SCALE),
+        None if is_fraction(beside) => plain_numeric(),
         None => match beside {
             DataType::Timestamp(TimeUnit::Second | TimeUnit::Millisecond, zone) => {
                 DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
@@ -183,7 +194,7 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<E
 /// A `real` and an exact number are compared as doubles.
 fn widen_beside_reals(list: &mut Expr, value: &mut Expr, schema: &DFSchema) -> Result<()> {
     let (of_list, own) = (list.get_type(schema)?, value.get_type(schema)?);
-    let is_exact = |it: &DataType| it.is_integer() || it.is_decimal();
+    let is_exact = |it: &DataType| it.is_integer() || is_fraction(it);
     match (item_type(&of_list), &own) {
         (Some(item), DataType::Float32) if is_exact(item) => {
             *list = expr::convert(std::mem::take(list), &of_list, &list_of(&DataType::Float64));

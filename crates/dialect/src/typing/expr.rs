@@ -21,11 +21,12 @@ use super::floats::unsign_zero;
 use super::implicit::{Meeting, Taker, check_cast, check_conversion, is_quoted, is_untyped};
 use super::unify::{is_coarse, meet, unify};
 use super::{composite, math, numbers, text, time};
-use crate::aggregates::{SUM_BIGINT, SUM_REAL};
+use crate::aggregates::{SUM_BIGINT, SUM_REAL, of_exact_numbers};
 use crate::error::raise;
 use crate::functions::time::{INTERVAL, INTERVAL_SPAN};
 use crate::functions::{
-    AVERAGE, DIVIDE, Decimal, FIRST_PRESENT, MULTIPLY, ORDER_KEY, QUOTIENT_TEXT, TO_BYTEA, TO_TEXT,
+    Decimal, FIRST_PRESENT, MULTIPLY, ORDER_KEY, TO_BYTEA, TO_TEXT, is_fraction, is_number,
+    is_plain_numeric, plain_numeric,
 };
 use crate::local_time::casts_time;
 
@@ -48,16 +49,6 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::ScalarFunction(mut call) if call.func == *MULTIPLY && call.args.len() == 2 => {
             let (right, left) = (call.args.swap_remove(1), call.args.swap_remove(0));
             return arithmetic(left, Operator::Multiply, right, schema);
-        }
-        Expr::ScalarFunction(mut call) if call.func == *AVERAGE && call.args.len() == 3 => {
-            let (count, sum) = (call.args.swap_remove(2), call.args.swap_remove(1));
-            return match call.args[0].get_type(schema)? {
-                DataType::Decimal128(..) => {
-                    let from = sum.get_type(schema)?;
-                    arithmetic(numbers::to_numeric(sum, &from)?, Operator::Divide, count, schema)
-                }
-                _ => Ok(call.args.swap_remove(0)),
-            };
         }
         Expr::TryCast(node) => return numbers::try_convert(node, schema),
         Expr::IsNull(value) => return composite::null_test(*value, true, schema),
@@ -83,7 +74,7 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             hold_default(&mut call.params.args, schema)?
         }
         Expr::AggregateFunction(call) => {
-            if let Some(sum) = other_sum(call.func.name(), &call.params.args, schema)? {
+            if let Some(sum) = other_form(call.func.name(), &call.params.args, schema)? {
                 call.func = sum;
             }
             if !crate::aggregates::heeds_order(call.func.name()) {
@@ -91,7 +82,7 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             }
         }
         Expr::WindowFunction(call) => {
-            if let Some(sum) = other_sum(call.fun.name(), &call.params.args, schema)? {
+            if let Some(sum) = other_form(call.fun.name(), &call.params.args, schema)? {
                 call.fun = WindowFunctionDefinition::AggregateUDF(sum);
             }
         }
@@ -233,7 +224,13 @@ pub fn coerce(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         written.push(target(operand));
         Ok(TreeNodeRecursion::Continue)
     })?;
-    let coerced = TypeCoercionRewriter::new(schema).f_up(expr)?.data;
+    let coerced = match with_doubles(&expr, schema)? {
+        Some(doubles) => match TypeCoercionRewriter::new(schema).f_up(expr) {
+            Ok(coerced) => coerced.data,
+            Err(error) => return coerce(doubles, schema).or(Err(error)),
+        },
+        None => TypeCoercionRewriter::new(schema).f_up(expr)?.data,
+    };
     let (taker, mut written) = (Taker::of(&coerced), written.into_iter());
     let checked = coerced.map_children(|operand| {
         let is_added = written.next().flatten() != target(&operand);
@@ -245,7 +242,7 @@ pub fn coerce(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         if !is_untyped(&node.expr, &from) {
             check_conversion(&taker, &from, to)?;
         }
-        Ok(Transformed::yes(match numbers::converts(&from, to) {
+        Ok(Transformed::yes(match numbers::converts(&from, to) || is_plain_numeric(&from) {
             true => written_cast(*node.expr, &from, to)?,
             false => folded(Expr::Cast(node)),
         }))
@@ -253,12 +250,28 @@ pub fn coerce(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     Ok(checked?.data)
 }
 
+/// A call with doubles for its plain `numeric`s, if it has any. DataFusion takes those for no numbers.
+fn with_doubles(call: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let is_plain = |arg: &Expr| arg.get_type(schema).is_ok_and(|it| is_plain_numeric(&it));
+    let has_any = match call {
+        Expr::ScalarFunction(call) => call.args.iter().any(is_plain),
+        Expr::AggregateFunction(call) => call.params.args.iter().any(is_plain),
+        Expr::WindowFunction(call) => call.params.args.iter().any(is_plain),
+        _ => false,
+    };
+    let double = |arg: Expr| match is_plain(&arg) {
+        true => Transformed::yes(convert(arg, &plain_numeric(), &DataType::Float64)),
+        false => Transformed::no(arg),
+    };
+    has_any.then(|| Ok(call.clone().map_children(|arg| Ok(double(arg)))?.data)).transpose()
+}
+
 /// A cast that the query asks for. A quoted number that is malformed fails at once.
 pub fn written_cast(value: Expr, from: &DataType, to: &DataType) -> Result<Expr> {
     check_cast(from, to)?;
     composite::check_cast(from, to)?;
     match value.as_literal() {
-        Some(text) if is_quoted(&value) && to.is_numeric() => numbers::converted(text, to).map(lit),
+        Some(text) if is_quoted(&value) && is_number(to) => numbers::converted(text, to).map(lit),
         _ => Ok(convert(value, from, to)),
     }
 }
@@ -278,13 +291,6 @@ fn folded(expr: Expr) -> Expr {
 pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Expr {
     let (value, reached) = match (from, to) {
         _ if from == to => return value,
-        (DataType::Decimal128(..), _)
-            if to.is_string()
-                && let Expr::ScalarFunction(quotient) = &value
-                && quotient.func == *DIVIDE =>
-        {
-            (QUOTIENT_TEXT.call(quotient.args.clone()), DataType::Utf8View)
-        }
         _ if composite::concerns(from, to) => return composite::convert(value, from, to),
         _ if numbers::converts(from, to) => return numbers::convert(value, from, to),
         _ if to.is_binary() && from.is_string() => {
@@ -408,7 +414,7 @@ fn one_by_one(test: InList, schema: &DFSchema) -> Result<Expr> {
 /// Items that meet as `real`s are compared with any other number as doubles, as by `=`.
 fn unify_list(test: &mut InList, schema: &DFSchema) -> Result<()> {
     let own = test.expr.get_type(schema)?;
-    let exact = (own.is_integer() || own.is_decimal()).then(|| test.expr.as_ref().clone());
+    let exact = (own.is_integer() || is_fraction(&own)).then(|| test.expr.as_ref().clone());
     let meeting = if test.list.len() > 1 { Meeting::List } else { Meeting::Operator("=") };
     unify([&mut *test.expr].into_iter().chain(&mut test.list).collect(), schema, meeting)?;
     if let Some(exact) = exact
@@ -441,12 +447,14 @@ fn hold_default(args: &mut [Expr], schema: &DFSchema) -> Result<()> {
     unify(vec![value, default], schema, Meeting::Choice("lag or lead"))
 }
 
-/// The sum of `bigint`s is a `numeric`, and that of `real`s a `real`.
-fn other_sum(name: &str, args: &[Expr], schema: &DFSchema) -> Result<Option<Arc<AggregateUDF>>> {
-    let ("sum", [value]) = (name, args) else { return Ok(None) };
-    Ok(match numbers::nearest_type(&value.get_type(schema)?) {
-        DataType::Int64 => Some(SUM_BIGINT.clone()),
-        DataType::Float32 => Some(SUM_REAL.clone()),
+/// The sum of `bigint`s is a `numeric`, and that of `real`s a `real`. An average or a variance of exact
+/// numbers is a plain `numeric`.
+fn other_form(name: &str, args: &[Expr], schema: &DFSchema) -> Result<Option<Arc<AggregateUDF>>> {
+    let [value] = args else { return Ok(None) };
+    Ok(match (name, numbers::nearest_type(&value.get_type(schema)?)) {
+        ("sum", DataType::Int64) => Some(SUM_BIGINT.clone()),
+        ("sum", DataType::Float32) => Some(SUM_REAL.clone()),
+        (_, exact) if exact.is_integer() || is_fraction(&exact) => of_exact_numbers(name),
         _ => None,
     })
 }

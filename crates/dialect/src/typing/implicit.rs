@@ -10,6 +10,7 @@ use datafusion::logical_expr::Expr;
 use pivotwell_protocol::{Error, SqlState};
 
 use crate::error::raise;
+use crate::functions::{is_fraction, is_number};
 use crate::names::type_name;
 
 /// Functions that print an argument of any type.
@@ -44,7 +45,7 @@ fn family(data_type: &DataType) -> Option<Family> {
             Some(nested @ Family::List(_)) => nested,
             items => Family::List(Box::new(items)),
         },
-        number if number.is_numeric() => Family::Number,
+        number if is_number(number) => Family::Number,
         text if text.is_string() => Family::Text,
         uuid if *uuid == crate::functions::UUID => Family::Uuid,
         bytes if bytes.is_binary() => Family::Bytes,
@@ -140,7 +141,7 @@ impl Taker {
 pub fn check_conversion(taker: &Taker, from: &DataType, to: &DataType) -> Result<()> {
     let exactness = |number: &DataType| match number {
         _ if number.is_floating() => 0,
-        _ if number.is_decimal() => 1,
+        _ if is_fraction(number) => 1,
         _ => 2,
     };
     let prints = match taker {

@@ -13,6 +13,7 @@ use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Wind
 use pivotwell_protocol::Error;
 
 use super::text::{has_own_spaces, pick_character, trimmed};
+use crate::aggregates::is_exact_aggregate;
 use crate::algebra::{aggregate, columns, map_exprs, named, project, take};
 use crate::error::raise;
 use crate::functions::time::{
@@ -21,7 +22,7 @@ use crate::functions::time::{
 };
 use crate::functions::{
     Json, KEYED, OF_KEYED, ORDER_KEY, TO_CHARACTER, WITHOUT_REPEATS, is_equal_by_key,
-    is_ordered_by_key,
+    is_ordered_by_key, is_plain_numeric, of_decimals,
 };
 
 fn has_interval(value: &Expr, schema: &DFSchema) -> bool {
@@ -203,6 +204,15 @@ fn arguments(
         "count" | "approx_distinct" if is_distinct || name != "count" => equate(args, schema),
         _ if is_distinct && args.iter().any(|arg| is_json(arg, schema)) => {
             return refuse(&format!("{name}(DISTINCT …)"));
+        }
+        // Only the values count, and no zeros tell them apart.
+        _ if is_distinct
+            && is_exact_aggregate(name)
+            && let [value] = args
+            && is_plain_numeric(&value.get_type(schema)?)
+            && let Some(trim) = of_decimals("trim_scale", 1) =>
+        {
+            *value = trim.function.call(vec![std::mem::take(value)])
         }
         _ if !args.iter().any(|arg| has_interval(arg, schema)) => {}
         "percentile_cont" | "median" => return refuse(&format!("this use of {name}")),

@@ -12,7 +12,8 @@ use super::expr::{coerce, convert};
 use super::implicit::{Meeting, Taker, check_cast, check_conversion, is_quoted};
 use super::numbers::{self, nearest_type};
 use crate::functions::{
-    Computed, Decimal, MAGNITUDE, MOST_DIGITS, TO_NUMERIC, of_decimals, of_double, rounded_type,
+    Computed, Decimal, MAGNITUDE, Number, TO_NUMERIC, is_fraction, of_decimals, of_double,
+    plain_numeric, rounded_type,
 };
 
 /// The functions that PostgreSQL has for doubles, and that DataFusion would give a `real` for.
@@ -30,7 +31,7 @@ pub fn is_mathematical(call: &ScalarFunction) -> bool {
 pub fn call(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
     let mut types = call.args.iter().map(|arg| arg.get_type(schema)).collect::<Result<Vec<_>>>()?;
     if call.func == *TO_NUMERIC {
-        check_cast(&types[0], &crate::functions::UNCONSTRAINED)?;
+        check_cast(&types[0], &plain_numeric())?;
         return numbers::to_numeric(call.args.swap_remove(0), &types[0]);
     }
     if let ("abs", [whole]) = (call.name(), &types[..])
@@ -55,10 +56,10 @@ pub fn call(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         |test: fn(&DataType) -> bool| types[..values].iter().map(nearest_type).any(|it| test(&it));
     let has_no_doubles = matches!((name, types.len()), ("round" | "trunc" | "log", 2));
     let is_exact = matches!(name, "div" | "factorial")
-        || !has(DataType::is_floating) && (has(DataType::is_decimal) || has_no_doubles);
+        || !has(DataType::is_floating) && (has(is_fraction) || has_no_doubles);
     let exact = of_decimals(name, types.len()).filter(|_| is_exact);
     let kind = match name {
-        _ if exact.is_some() => crate::functions::UNCONSTRAINED,
+        _ if exact.is_some() => plain_numeric(),
         "abs" | "gcd" | "lcm" => {
             let known = call.args.iter().zip(&types).filter(|(arg, _)| !is_quoted(arg));
             let common = numbers::common_type(known.map(|it| it.1), Meeting::Choice(name));
@@ -85,10 +86,19 @@ pub fn call(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
             let rounds = matches!(name, "round" | "trunc");
             let places = call.args.get(1).filter(|_| rounds).and_then(Expr::as_literal);
             let places = places.and_then(Decimal::of_scalar).map(|it| it.digits.clamp(-99, 99));
-            let from = call.args[0].get_type(schema)?;
+            let mut from = call.args[0].get_type(schema)?;
+            // Each result then has its own scale.
+            if rounds && counts && places.is_none() {
+                call.args[0] = convert(std::mem::take(&mut call.args[0]), &from, &plain_numeric());
+                from = plain_numeric();
+            }
             let to = places.map(|places| rounded_type(&from, Some(places as i32)));
             match (of_constants(&call.args, exact.compute), to) {
                 (Some(constant), _) => constant,
+                (_, Some(to)) if !to.is_decimal() => {
+                    call.args[0] = convert(std::mem::take(&mut call.args[0]), &from, &to);
+                    exact.function.call(call.args)
+                }
                 (_, Some(to)) if name == "round" && places >= Some(0) => {
                     convert(call.args.swap_remove(0), &from, &to)
                 }
@@ -116,9 +126,8 @@ pub fn call(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
 /// The result for constants, with exactly PostgreSQL's scale, unless it is an error.
 pub fn of_constants(
     operands: &[Expr],
-    compute: impl Fn(&[Decimal], i32) -> Computed,
+    compute: impl Fn(Vec<Number>) -> Computed<Number>,
 ) -> Option<Expr> {
-    let operands = operands.iter().map(|operand| Decimal::of_scalar(operand.as_literal()?));
-    let result = compute(&operands.collect::<Option<Vec<_>>>()?, MOST_DIGITS);
-    result.ok()?.to_scalar().map(lit)
+    let operands = operands.iter().map(|operand| Number::of_scalar(operand.as_literal()?));
+    compute(operands.collect::<Option<_>>()?).ok()?.to_scalar().ok().map(lit)
 }

@@ -11,8 +11,8 @@ use datafusion::logical_expr::{
 
 use super::implicit::{Meeting, check_cast, is_quoted};
 use crate::functions::{
-    Decimal, Fault, MOST_DIGITS, TO_NUMBER, TRY_NUMBER, float_digits, numeric_type,
-    read_decimal, to_number,
+    Decimal, FIT_SCALE, MOST_DIGITS, Number, PROVISIONAL_NUMERIC, TO_NUMBER, TRY_NUMBER, digits_of,
+    fitting_type, is_fraction, is_number, is_plain_numeric, numeric_type, plain_numeric, to_number,
 };
 use crate::names::type_name;
 
@@ -24,10 +24,8 @@ pub fn constant(value: ScalarValue) -> Result<Expr> {
             ScalarValue::Decimal128(Some(whole.into()), 20, 0)
         }
         ScalarValue::Decimal128(Some(digits), _, scale) if !(0..=38).contains(&scale) => {
-            let exact = Decimal { digits, scale: scale.into() };
-            exact.to_scalar().unwrap_or_else(|| exact.to_f64().into())
+            Number::from(Decimal { digits, scale: scale.into() }).to_scalar()?
         }
-        ScalarValue::Decimal256(..) => converted(&value, &DataType::Float64)?,
         other => other,
     }))
 }
@@ -70,7 +68,8 @@ pub fn converts(from: &DataType, to: &DataType) -> bool {
     match (from, to) {
         (DataType::List(from), DataType::List(to)) => converts(from.data_type(), to.data_type()),
         (DataType::Dictionary(_, values), _) => converts(values, to),
-        _ => to.is_numeric() && (from.is_numeric() || from.is_string()),
+        (DataType::Null, _) => is_plain_numeric(to),
+        _ => is_number(to) && (is_number(from) || from.is_string()),
     }
 }
 
@@ -86,42 +85,22 @@ fn is_widening(from: &DataType, to: &DataType) -> bool {
                 && from.primitive_width() < to.primitive_width()
                 && (from.is_unsigned_integer() || to.is_signed_integer())
         }
-        _ => digits(from).zip(digits(to)).is_some_and(|(from, to)| {
+        _ => digits_of(from).zip(digits_of(to)).is_some_and(|(from, to)| {
             from.1 <= to.1 && (from.0 <= to.0 || to.0 + to.1 >= MOST_DIGITS)
         }),
     }
 }
 
-/// How many digits an exact type has before the point, and after it.
-fn digits(exact: &DataType) -> Option<(i32, i32)> {
-    match numeric_type(exact) {
-        DataType::Decimal128(precision, scale) | DataType::Decimal256(precision, scale)
-            if exact.is_integer() || exact.is_decimal() =>
-        {
-            Some((i32::from(precision) - i32::from(scale), scale.into()))
-        }
-        _ => None,
-    }
-}
-
 /// The cast to a `numeric` of no stated scale. A constant keeps the decimals that it has.
 pub fn to_numeric(value: Expr, from: &DataType) -> Result<Expr> {
-    let own = match value.as_literal() {
-        Some(ScalarValue::Float32(Some(real))) => float_digits((*real).into(), f32::DIGITS).ok(),
-        Some(ScalarValue::Float64(Some(double))) => float_digits(*double, f64::DIGITS).ok(),
-        Some(other) => match other.try_as_str().flatten().map(read_decimal) {
-            Some(read) if is_quoted(&value) => {
-                let read = read?;
-                let fits = read.is_exact && read.value.to_scalar().is_some();
-                Some(fits.then_some(read.value).ok_or(Fault::Overflow)?)
-            }
-            Some(read) => read.ok().map(|read| read.value),
-            None => Decimal::of_scalar(other).filter(|_| from.is_integer()),
-        },
-        None => None,
+    let constant = value.as_literal().filter(|_| !from.is_decimal());
+    let own = match constant.map(|constant| converted(constant, &plain_numeric())) {
+        Some(Err(malformed)) if is_quoted(&value) => return Err(malformed),
+        Some(Ok(constant)) => Number::of_scalar(&constant),
+        _ => None,
     };
-    Ok(match own.and_then(Decimal::to_scalar) {
-        Some(constant) => lit(constant),
+    Ok(match own {
+        Some(constant) => lit(constant.to_scalar()?),
         None => super::expr::convert(value, from, &numeric_type(from)),
     })
 }
@@ -129,7 +108,7 @@ pub fn to_numeric(value: Expr, from: &DataType) -> Result<Expr> {
 /// Reads a quoted constant as a number of this kind, at once, as PostgreSQL's parser does.
 pub fn read(quoted: Expr, kind: &DataType) -> Result<Expr> {
     match quoted.as_literal() {
-        Some(_) if kind.is_decimal() => to_numeric(quoted, &DataType::Utf8),
+        Some(_) if is_fraction(kind) => to_numeric(quoted, &DataType::Utf8),
         Some(text) => converted(text, kind).map(lit),
         None => Ok(quoted),
     }
@@ -153,24 +132,29 @@ pub fn common_type<'t>(
         _ if one.is_integer() && other.is_integer() => {
             if one.primitive_width() > other.primitive_width() { one } else { other }
         }
-        _ => digits(&one).zip(digits(&other)).map_or(DataType::Float64, |(first, second)| {
-            let scale = first.1.max(second.1);
-            let precision = (first.0.max(second.0) + scale).max(1);
-            match [&one, &other].iter().any(|it| matches!(it, DataType::Decimal256(..))) {
-                true => DataType::Decimal256(precision.min(2 * MOST_DIGITS) as u8, scale as i8),
-                false => DataType::Decimal128(precision.min(MOST_DIGITS) as u8, scale as i8),
-            }
-        }),
+        _ if one.is_floating() || other.is_floating() => DataType::Float64,
+        _ => {
+            digits_of(&one).zip(digits_of(&other)).map_or_else(plain_numeric, |(first, second)| {
+                let (whole, scale) = (first.0.max(second.0), first.1.max(second.1));
+                match [&one, &other].into_iter().find(|it| digits_of(it) == Some((whole, scale))) {
+                    Some(wider) if wider.is_decimal() => wider.clone(),
+                    _ if [&one, &other].iter().any(|it| matches!(it, DataType::Decimal256(..))) => {
+                        plain_numeric()
+                    }
+                    _ => fitting_type(whole, scale),
+                }
+            })
+        }
     };
     let mut types = types.into_iter().filter(|data_type| !data_type.is_null()).peekable();
     let first = *types.peek()?;
-    let mut common = Some(nearest_type(first)).filter(DataType::is_numeric)?;
+    let mut common = Some(nearest_type(first)).filter(is_number)?;
     let mut is_uniform = true;
     for data_type in types {
         is_uniform &= data_type == first;
-        common = both(common, Some(nearest_type(data_type)).filter(DataType::is_numeric)?);
+        common = both(common, Some(nearest_type(data_type)).filter(is_number)?);
     }
-    Some(if is_uniform && first.is_numeric() { first.clone() } else { common })
+    Some(if is_uniform && is_number(first) { first.clone() } else { common })
 }
 
 /// Reads the quoted operands as the numbers that they meet. Returns false if they meet none.
@@ -212,8 +196,8 @@ pub fn unify(operands: &mut [&mut Expr], types: &[DataType], meeting: Meeting) -
 /// between any two integers and any two floats, so it converts only from one kind to another.
 pub fn as_compared(own: &DataType, common: &DataType) -> DataType {
     match own {
-        _ if !own.is_numeric() || own.is_floating() != common.is_floating() => common.clone(),
-        _ if common.is_decimal() => numeric_type(own),
+        _ if !is_number(own) || own.is_floating() != common.is_floating() => common.clone(),
+        _ if is_fraction(common) => numeric_type(own),
         _ => nearest_type(own),
     }
 }
@@ -222,8 +206,9 @@ pub fn as_compared(own: &DataType, common: &DataType) -> DataType {
 pub fn try_convert(node: TryCast, schema: &DFSchema) -> Result<Expr> {
     let (from, to) = (node.expr.get_type(schema)?, node.field.data_type());
     check_cast(&from, to)?;
-    Ok(match converts(&from, to) && to.is_numeric() && !from.is_integer() {
+    Ok(match converts(&from, to) && is_number(to) && !from.is_integer() {
         true => TRY_NUMBER.call(vec![*node.expr, lit(ScalarValue::new_default(to)?)]),
+        false if is_plain_numeric(&from) => super::expr::convert(*node.expr, &from, to),
         false => Expr::TryCast(node),
     })
 }
@@ -258,6 +243,9 @@ pub fn range_key(key: Expr, from: &DataType, frame: &WindowFrame) -> Result<Expr
         (whole, Some(..=0)) if whole.is_integer() => DataType::Int64,
         (DataType::Decimal128(_, own), Some(scale)) => {
             DataType::Decimal128(MOST_DIGITS as u8, scale.clamp(own.into(), MOST_DIGITS) as i8)
+        }
+        (plain, _) if is_plain_numeric(&plain) => {
+            return Ok(FIT_SCALE.call(vec![key, lit(ScalarValue::try_from(&PROVISIONAL_NUMERIC)?)]));
         }
         (float, _) if float.is_floating() => DataType::Float64,
         _ => return not_impl_err!("a RANGE of {} cannot have this offset", type_name(from)),

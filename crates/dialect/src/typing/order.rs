@@ -24,10 +24,10 @@ pub fn imply(node: LogicalPlan) -> Result<LogicalPlan> {
     if keys.is_empty() {
         return Ok(node);
     }
-    refresh(map_exprs(map_inputs(node, |_| Ok(input.clone()))?, |mut call| {
+    map_exprs(map_inputs(node, |_| Ok(input.clone()))?, |mut call| {
         open_order(&mut call).into_iter().for_each(|order| *order = keys.clone());
         Ok(call)
-    })?)
+    })
 }
 
 /// PostgreSQL sorts the values that it collects with `DISTINCT`. The aggregate is typed.

@@ -15,7 +15,7 @@ use super::expr::is_comparison;
 use super::implicit::{is_quoted, is_untyped};
 use super::type_of_constant;
 use super::unify::common_type;
-use crate::functions::{MULTIPLY, ROW, TEXT, is_bytea};
+use crate::functions::{MULTIPLY, ROW, TEXT, is_bytea, provisional_type};
 
 /// By the placeholders' names.
 #[derive(Default)]
@@ -29,6 +29,14 @@ pub struct ParameterTypes {
 }
 
 impl ParameterTypes {
+    /// With the types that a plan as written has.
+    pub(super) fn provisional(mut self) -> Self {
+        for own in self.demanded.values_mut().chain(self.accepted.values_mut()) {
+            *own = provisional_type(own);
+        }
+        self
+    }
+
     /// Types the placeholders among the operands of `node`. The other operands are typed already.
     pub(super) fn look_into(&mut self, node: Expr, schema: &DFSchema) -> Expr {
         match &node {

@@ -19,7 +19,9 @@ use super::implicit::Meeting;
 use super::keys::{self, field_has_spellings};
 use super::sets::{align_characters, conform, distinct, widen};
 use crate::algebra::{extend, narrow, take};
-use crate::functions::{MOST_DIGITS, ORDER_KEY, QUOTIENT_SCALE, padded_width};
+use crate::functions::{
+    MOST_DIGITS, ORDER_KEY, digits_of, fitting_type, is_number, padded_width, plain_numeric,
+};
 
 pub fn typed(
     node: RecursiveQuery,
@@ -67,23 +69,29 @@ fn with_keys(term: LogicalPlan) -> Result<LogicalPlan> {
     extend(rows, keys.collect())
 }
 
-/// A decimal that grows in one round would grow in each, so it gets all the room at once.
+/// A decimal that grows in one round would grow in each, so it gets all the room at once. Values of several
+/// scales each keep their own.
 fn holding(own: &DataType, next: &DataType) -> Result<DataType> {
+    let scale = |of: &DataType| digits_of(of).map(|(_, scale)| scale);
     Ok(match (own, widen(own.clone(), next, "recursive query")?) {
-        (_, DataType::Decimal128(precision, scale))
-            if *own != DataType::Decimal128(precision, scale) =>
+        (_, common)
+            if common.is_decimal()
+                && (common != *own || scale(own) != scale(next))
+                && !own.is_null()
+                && !next.is_null() =>
         {
-            let had = if let DataType::Decimal128(_, had) = *own { had } else { 0 };
-            let scale = if scale == had { had } else { had.max(QUOTIENT_SCALE) };
-            DataType::Decimal128(MOST_DIGITS as u8, scale)
+            match scale(own).filter(|_| scale(own) == scale(next)) {
+                Some(same) => fitting_type(MOST_DIGITS, same),
+                None => plain_numeric(),
+            }
         }
         // The step's values would be cut down to the seed's type.
         (DataType::Date32, DataType::Timestamp(..))
         | (DataType::Timestamp(_, None), DataType::Timestamp(_, Some(_))) => {
             return Err(Meeting::Choice("recursive query").mismatch(own, next));
         }
-        (_, common) if own.is_null() || common.is_numeric() => common,
-        (DataType::List(item), common) if item.data_type().is_numeric() => common,
+        (_, common) if own.is_null() || is_number(&common) => common,
+        (DataType::List(item), common) if is_number(item.data_type()) => common,
         _ => own.clone(),
     })
 }

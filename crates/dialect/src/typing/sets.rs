@@ -22,7 +22,7 @@ use crate::algebra::{
     aggregate, columns, contains, join, map_inputs, named, narrow, number_rows, one_row, project,
     take, union,
 };
-use crate::functions::{TO_CHARACTER, padded_width};
+use crate::functions::{TO_CHARACTER, is_number, padded_width};
 
 pub fn distinct(input: LogicalPlan) -> Result<LogicalPlan> {
     match columns(input.schema()) {
@@ -105,12 +105,19 @@ pub fn select_each(node: Values) -> Result<LogicalPlan> {
     if rows.len() == 1 { Ok(take(rows.remove(0))) } else { union(rows, &names) }
 }
 
-pub fn values(node: Values, mut typed: impl FnMut(Expr) -> Result<Expr>) -> Result<LogicalPlan> {
+pub fn values(
+    node: Values,
+    keeps_zeros: bool,
+    mut typed: impl FnMut(Expr) -> Result<Expr>,
+) -> Result<LogicalPlan> {
     let mut rows = node.values;
     let no_columns = DFSchema::empty();
     for at in 0..node.schema.fields().len() {
         for row in &mut rows {
             row[at] = typed(std::mem::take(&mut row[at]))?;
+        }
+        if keeps_zeros {
+            super::zeros::keep_in(rows.iter_mut().map(|row| &mut row[at]).collect(), &no_columns)?;
         }
         let width =
             meet_as_characters(rows.iter_mut().map(|it| &mut it[at]).collect(), &no_columns)?;
@@ -185,7 +192,7 @@ fn read_constants(mut inputs: Vec<&mut Arc<LogicalPlan>>, operation: &str) -> Re
             if let (Some(constant), LogicalPlan::Projection(select)) =
                 (quoted(input), input.as_ref())
             {
-                let value = match common.is_numeric() {
+                let value = match is_number(&common) {
                     true => super::numbers::read(constant, &common)?,
                     false => convert(constant, &DataType::Utf8, &common),
                 };

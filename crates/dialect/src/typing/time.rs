@@ -44,7 +44,7 @@ pub fn of_time(written: ScalarFunction, schema: &DFSchema) -> Result<Result<Expr
             INTERVAL => function("time_add"),
             _ => return Ok(Ok(written.args[1].clone())),
         },
-        "by_template" if !first(DataType::is_numeric) => function("time_to_char"),
+        "by_template" if !first(crate::functions::is_number) => function("time_to_char"),
         "generate_series" if first(DataType::is_temporal) => function("time_generate_series"),
         _ => return Ok(Err(written)),
     };

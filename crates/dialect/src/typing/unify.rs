@@ -3,7 +3,7 @@
 //! They must be of one family. A quoted constant takes the type of what it meets, and timestamps
 //! meet in microseconds, whose range holds the year 9999. DataFusion decides the rest.
 
-use datafusion::arrow::datatypes::{DataType, TimeUnit};
+use datafusion::arrow::datatypes::{DataType, Field, TimeUnit};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::binary::type_union_coercion;
 use datafusion::logical_expr::{Expr, ExprSchemable};
@@ -12,6 +12,7 @@ use super::composite::for_quoted;
 use super::expr::convert;
 use super::implicit::{Meeting, is_quoted, is_untyped};
 use super::{numbers, time};
+use crate::functions::{holds_plain_numeric, item_type};
 
 pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
     match (left, right) {
@@ -85,6 +86,9 @@ fn holding_constants(target: DataType, operands: &[&mut Expr], types: &[DataType
 
 /// Of two timestamps' zones the first wins, so that a column can stay as it is.
 fn preferred(types: &[&DataType]) -> Option<DataType> {
+    if types.iter().any(|t| holds_plain_numeric(t)) {
+        return part_by_part(types);
+    }
     if types.iter().all(|t| crate::functions::is_bytea(t)) {
         return Some(DataType::BinaryView);
     }
@@ -106,4 +110,24 @@ fn preferred(types: &[&DataType]) -> Option<DataType> {
         .iter()
         .find_map(|t| if let DataType::Timestamp(_, zone) = t { zone.clone() } else { None });
     Some(DataType::Timestamp(unit, zone))
+}
+
+/// For lists or structs. DataFusion finds no type for a plain `numeric` and another number inside them.
+fn part_by_part(types: &[&DataType]) -> Option<DataType> {
+    let common = |part: &dyn Fn(&DataType) -> Option<DataType>| {
+        types.iter().try_fold(DataType::Null, |common, own| common_type(&common, &part(own)?))
+    };
+    let DataType::Struct(first) = types.first()? else {
+        return common(&|list| item_type(list).cloned()).map(|item| DataType::new_list(item, true));
+    };
+    let field = |name: &String| {
+        let own = common(&|record| match record {
+            DataType::Struct(fields) if fields.len() == first.len() => {
+                Some(fields.find(name)?.1.data_type().clone())
+            }
+            _ => None,
+        });
+        own.map(|own| Field::new(name, own, true))
+    };
+    first.iter().map(|it| field(it.name())).collect::<Option<_>>().map(DataType::Struct)
 }

@@ -1,100 +1,146 @@
-//! The text of a `numeric` has that value's own trailing zeros, and a column has one scale for all.
+//! A `numeric` has its own trailing zeros, and a column with a stated scale has the same for all values.
 //!
-//! So where the expression that is printed can be seen, each of its branches is printed by itself.
+//! So where several scales meet, as in `coalesce(price, 0)`, only a plain `numeric` keeps them apart. That is
+//! slower, and as long as a number stays a number it is the same value. So it is done only in a statement that
+//! makes text of a number, or stores one as a plain `numeric`.
 
-use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result};
-use datafusion::functions_aggregate::count::count_udaf;
-use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
-use datafusion::logical_expr::{
-    AggregateUDF, Expr, ExprSchemable, Operator, WindowFunctionDefinition, cast,
-};
 use std::sync::Arc;
 
-use crate::aggregates::SUM;
-use crate::functions::{AVERAGE, TEXT, TO_NUMERIC};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
 
-/// Changes each operand that an expression turns into text, outermost first.
-fn printed(expr: Expr, mut change: impl FnMut(Expr) -> Result<Expr>) -> Result<Expr> {
-    let changed = expr.transform_down(|part| {
-        let prints = match &part {
-            Expr::Cast(cast) => cast.field.data_type().is_string(),
-            Expr::BinaryExpr(pair) => pair.op == Operator::StringConcat,
-            Expr::ScalarFunction(call) => matches!(call.name(), "concat" | "concat_ws" | "format"),
-            _ => false,
-        };
-        match prints {
-            true => part.map_children(|operand| change(operand).map(Transformed::yes)),
-            false => Ok(Transformed::no(part)),
-        }
-    });
-    Ok(changed?.data)
+use super::expr::convert;
+use super::implicit::is_quoted;
+use super::sets::conform;
+use super::{input_schema, numbers};
+use crate::algebra::{mentions, take};
+use crate::functions::{digits_of, holds_plain_numeric, is_fraction, item_type, plain_numeric};
+
+/// Whether a plan as written can show the trailing zeros of a value.
+pub fn can_show(plan: &LogicalPlan) -> bool {
+    let is_choice = |part: &Expr| matches!(part, Expr::Case(_) | Expr::WindowFunction(_));
+    // The planner gives a choice the type of its first branch, so a `numeric` can pass for an integer.
+    let hides_one = |part: &Expr, schema: &DFSchema| {
+        part.get_type(schema).is_ok_and(|it| it.is_integer())
+            && has_operand(part, schema, DataType::is_decimal)
+    };
+    any_part(plan, makes_plain, |_, _| true)
+        || any_part(plan, prints, |part, schema| has_operand(part, schema, may_be_numeric))
+        || any_part(plan, prints, |_, _| true) && any_part(plan, is_choice, hides_one)
 }
 
-/// The values of which a `CASE` or a `coalesce` yields one.
-fn branches(choice: &mut Expr) -> Vec<&mut Expr> {
-    match choice {
+/// Whether any part of an expression is of a `kind`, and passes a test.
+fn any_part(
+    plan: &LogicalPlan,
+    kind: impl Fn(&Expr) -> bool + Copy,
+    test: impl Fn(&Expr, &DFSchema) -> bool,
+) -> bool {
+    let search = plan.apply_with_subqueries(|node| {
+        let schema = mentions(node, kind).then(|| input_schema(node)).transpose()?;
+        Ok(stop_if(schema.is_some_and(|it| mentions(node, |part| kind(part) && test(part, &it)))))
+    });
+    !matches!(search, Ok(TreeNodeRecursion::Continue))
+}
+
+fn has_operand(part: &Expr, schema: &DFSchema, test: fn(&DataType) -> bool) -> bool {
+    let search =
+        part.apply_children(|it| Ok(stop_if(it.get_type(schema).is_ok_and(|it| test(&it)))));
+    matches!(search, Ok(TreeNodeRecursion::Stop))
+}
+
+fn stop_if(is_found: bool) -> TreeNodeRecursion {
+    if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue }
+}
+
+fn prints(part: &Expr) -> bool {
+    let is_text = |to: &DataType| item_type(to).unwrap_or(to).is_string();
+    match part {
+        Expr::Cast(cast) => is_text(cast.field.data_type()),
+        Expr::TryCast(cast) => is_text(cast.field.data_type()),
+        Expr::BinaryExpr(pair) => pair.op == Operator::StringConcat,
+        Expr::ScalarFunction(call) => {
+            matches!(call.name(), "array_text" | "concat" | "concat_ws" | "format")
+        }
+        _ => false,
+    }
+}
+
+fn makes_plain(part: &Expr) -> bool {
+    matches!(part, Expr::Cast(cast) if holds_plain_numeric(cast.field.data_type()))
+}
+
+/// The planner takes some functions of a `numeric` for doubles.
+fn may_be_numeric(provisional: &DataType) -> bool {
+    match provisional {
+        DataType::Struct(fields) => fields.iter().any(|field| may_be_numeric(field.data_type())),
+        other => {
+            other.is_decimal()
+                || other.is_floating()
+                || item_type(other).is_some_and(may_be_numeric)
+        }
+    }
+}
+
+/// The type in which values of these types keep their zeros, if their common type would change some.
+fn keeping(types: &[DataType]) -> Option<DataType> {
+    let known: Vec<_> =
+        types.iter().filter(|it| !it.is_null()).map(numbers::nearest_type).collect();
+    let items: Option<Vec<_>> = known.iter().map(|it| item_type(it).cloned()).collect();
+    if let Some(items) = items.filter(|items| !items.is_empty()) {
+        return keeping(&items).map(|item| DataType::new_list(item, true));
+    }
+    let scale = |of: &DataType| digits_of(of).map(|(_, scale)| scale);
+    let are_exact = known.iter().all(|it| it.is_integer() || is_fraction(it));
+    (are_exact && known.iter().any(|it| scale(it) != scale(&known[0]))).then(plain_numeric)
+}
+
+/// For typed values that are about to meet.
+pub fn keep_in(mut values: Vec<&mut Expr>, schema: &DFSchema) -> Result<()> {
+    let mut types =
+        values.iter().map(|value| value.get_type(schema)).collect::<Result<Vec<_>>>()?;
+    if values.iter().any(|value| is_quoted(value)) && types.iter().any(is_fraction) {
+        numbers::read_quoted(&mut values, &mut types)?;
+    }
+    if let Some(to) = keeping(&types) {
+        for (value, from) in values.into_iter().zip(&types) {
+            *value = convert(std::mem::take(value), from, &to);
+        }
+    }
+    Ok(())
+}
+
+/// For a node whose operands are typed.
+pub fn keep_in_choice(choice: &mut Expr, schema: &DFSchema) -> Result<()> {
+    let branches = match choice {
         Expr::Case(case) => {
             let results = case.when_then_expr.iter_mut().map(|(_, result)| &mut **result);
             results.chain(case.else_expr.as_deref_mut()).collect()
         }
-        Expr::ScalarFunction(call) if call.name() == "coalesce" => call.args.iter_mut().collect(),
-        _ => vec![],
-    }
-}
-
-fn has_decimal(value: &mut Expr, schema: &DFSchema) -> bool {
-    value.get_type(schema).is_ok_and(|it| it.is_decimal())
-        || branches(value).into_iter().any(|branch| has_decimal(branch, schema))
-}
-
-/// For an expression as written. `type_of` tells the type that a part of it will have.
-pub fn print_branches(
-    expr: Expr,
-    schema: &DFSchema,
-    mut type_of: impl FnMut(Expr) -> Result<DataType>,
-) -> Result<Expr> {
-    printed(expr, |mut choice| {
-        if !branches(&mut choice).is_empty()
-            && has_decimal(&mut choice, schema)
-            && type_of(choice.clone())?.is_decimal()
+        Expr::ScalarFunction(call)
+            if matches!(call.name(), "coalesce" | "greatest" | "least" | "make_array") =>
         {
-            branches(&mut choice).into_iter().for_each(|branch| {
-                let is_choice = !branches(branch).is_empty();
-                let value = std::mem::take(branch);
-                *branch = cast(if is_choice { value } else { TO_NUMERIC.call(vec![value]) }, TEXT);
-            });
+            call.args.iter_mut().collect()
         }
-        Ok(choice)
-    })
+        Expr::WindowFunction(call) if matches!(call.fun.name(), "lag" | "lead") => {
+            call.params.args.iter_mut().step_by(2).collect()
+        }
+        _ => return Ok(()),
+    };
+    keep_in(branches, schema)
 }
 
-/// The scale of an average depends on its sum and its count. So one that is printed is given those, before
-/// its query is grouped.
-pub fn spell_out_averages(expr: Expr, schema: &DFSchema) -> Result<Expr> {
-    fn spell_out(value: &mut Expr, schema: &DFSchema) {
-        branches(value).into_iter().for_each(|branch| spell_out(branch, schema));
-        let with = |func: Arc<AggregateUDF>| match &*value {
-            Expr::AggregateFunction(call) if call.func.name() == "avg" => {
-                Some(Expr::AggregateFunction(AggregateFunction { func, ..call.clone() }))
-            }
-            Expr::WindowFunction(call) if call.fun.name() == "avg" => {
-                let (fun, params) =
-                    (WindowFunctionDefinition::AggregateUDF(func), call.params.clone());
-                Some(WindowFunction { fun, params }.into())
-            }
-            _ => None,
-        };
-        if let Some((sum, count)) = with(SUM.clone()).zip(with(count_udaf()))
-            && !value.is_volatile()
-            && value.get_type(schema).is_ok_and(|it| it.is_decimal())
-        {
-            *value = AVERAGE.call(vec![std::mem::take(value), sum, count]);
-        }
+/// For the typed inputs of a set operation.
+pub fn keep_in_columns(inputs: Vec<&mut Arc<LogicalPlan>>) -> Result<()> {
+    let own = |input: &LogicalPlan, at: usize| input.schema().field(at).data_type().clone();
+    let of_column = |at| keeping(&inputs.iter().map(|input| own(input, at)).collect::<Vec<_>>());
+    let kept: Vec<_> = (0..inputs[0].schema().fields().len()).map(of_column).collect();
+    for input in inputs {
+        let wanted =
+            |(at, kept): (usize, &Option<_>)| kept.clone().unwrap_or_else(|| own(input, at));
+        let types: Vec<_> = kept.iter().enumerate().map(wanted).collect();
+        *input = conform(take(std::mem::take(input)), &types)?.into();
     }
-    printed(expr, |mut value| {
-        spell_out(&mut value, schema);
-        Ok(value)
-    })
+    Ok(())
 }

@@ -15,6 +15,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::StoredView;
 use crate::algebra::{columns, named, project};
+use crate::functions::is_number;
 use crate::names::{column_names, type_name};
 
 /// Begins the name of the one field of a lost column's type, before that column's name.
@@ -163,6 +164,6 @@ fn are_of_one_kind(one: &DataType, other: &DataType) -> bool {
         ) => are_of_one_kind(one.data_type(), other.data_type()),
         (Date32 | Date64 | Timestamp(..), Date32 | Date64 | Timestamp(..)) => true,
         (Map(..), Map(..)) => true,
-        _ => one.is_numeric() && other.is_numeric() || type_name(one) == type_name(other),
+        _ => is_number(one) && is_number(other) || type_name(one) == type_name(other),
     }
 }

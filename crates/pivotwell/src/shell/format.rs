@@ -151,7 +151,7 @@ impl<W: Write> Printer<W> {
             match (column.data_type(), cells.get(row, at)) {
                 (DataType::Boolean, Some(text)) => write!(out, "{}", text.starts_with('t'))?,
                 // The digits go out as they are, so that none is lost. NaN becomes a string.
-                (kind, Some(text)) if kind.is_numeric() && is_number(text) => {
+                (kind, Some(text)) if pivotwell_dialect::is_number(kind) && is_number(text) => {
                     write!(out, "{text}")?
                 }
                 (_, value) => serde_json::to_writer(&mut *out, &value)?,

@@ -169,6 +169,7 @@ impl Link {
         proof.map(|proof| headers.insert(AUTHORIZATION, proof));
         MetadataValue::try_from(user.as_bytes()).ok().map(|user| headers.insert(USER_HEADER, user));
         headers.insert("application_name", MetadataValue::from_static("pivotwell sql"));
+        headers.insert("pivotwell.arrow_numeric", MetadataValue::from_static("exact"));
         request
     }
 

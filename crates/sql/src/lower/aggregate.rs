@@ -10,7 +10,7 @@ use pivotwell_protocol::{Aggregate, AggregateCall, ColumnId, GroupingSets, Value
 use super::{Lowering, Node};
 use crate::selectivity::Profile;
 
-const BOUNDED: [&str; 6] = ["count", "sum", "avg", "min", "max", "approx_distinct"];
+const BOUNDED: [&str; 7] = ["count", "sum", "avg", "avg_numeric", "min", "max", "approx_distinct"];
 
 impl Lowering {
     pub(super) fn aggregate(&mut self, plan: &logical::Aggregate) -> Result<Node> {

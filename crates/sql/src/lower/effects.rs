@@ -210,6 +210,7 @@ fn always_casts(from: &DataType, to: &DataType) -> bool {
         _ if from == to => true,
         (T::Null, _) => true,
         (T::Dictionary(_, values), _) => always_casts(values, to),
+        _ if pivotwell_dialect::is_plain_numeric(to) => from.is_integer() || from.is_decimal(),
         (_, T::Utf8 | T::LargeUtf8 | T::Utf8View) => {
             from.is_string() || from.is_numeric() || *from == T::Boolean
         }

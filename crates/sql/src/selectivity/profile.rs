@@ -152,7 +152,7 @@ impl Estimator {
 
     fn cast(&self, value: &Expr, to: &DataType, result: &DataType) -> Profile {
         let input = self.derive(value, result);
-        let keeps_positions = to.is_numeric() || to.is_temporal();
+        let keeps_positions = pivotwell_dialect::is_number(to) || to.is_temporal();
         let mut cast = input.mapped(to).within(input.range.filter(|_| keeps_positions));
         if to.is_string() {
             cast.width = input.width.max(cast.width);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, IntervalUnit, Schema};
+use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, Schema};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
@@ -17,6 +17,7 @@ use super::ddl::{count, parse_name};
 use super::declared::{Declared, Layouts};
 use super::defaults::Written;
 use super::schema::column_type;
+use pivotwell_dialect::plain_numeric;
 
 const DEFAULT_COPIES: usize = 2;
 
@@ -97,14 +98,12 @@ impl Creation {
             if fields.iter().any(|earlier: &Field| *earlier.name() == name) {
                 return Err(Error::duplicate_column(&name));
             }
-            let mut stored = stored_type(&name, field.data_type())?;
-            let rounding = match &mut stored {
-                DataType::Decimal128(digits, _) if declared.rounding == Rounding::Never => {
-                    *digits = 38;
-                    Rounding::Never
+            let (stored, rounding) = match stored_type(&name, field.data_type())? {
+                computed if declared.rounding == Rounding::Never => {
+                    (with_plain_numerics(&computed), Rounding::ByType)
                 }
-                DataType::Decimal128(..) => declared.rounding,
-                _ => Rounding::ByType,
+                stated if stated.is_decimal() => (stated, declared.rounding),
+                other => (other, Rounding::ByType),
             };
             let mut stored = declared.mark(Field::new(&name, stored, true));
             if padded_width(field).is_some() && padded_width(&stored).is_none() {
@@ -120,6 +119,19 @@ impl Creation {
         }
         let definition = TableDefinition::stored(self.name.clone(), Arc::new(Schema::new(fields)));
         Ok((definition, Layout { copies: self.copies, rules, constraints }))
+    }
+}
+
+/// With a plain `numeric` for each decimal, also in lists and structs.
+fn with_plain_numerics(data_type: &DataType) -> DataType {
+    let inner = |it: &FieldRef| {
+        Arc::new(Field::clone(it).with_data_type(with_plain_numerics(it.data_type())))
+    };
+    match data_type {
+        DataType::List(item) => DataType::List(inner(item)),
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(inner).collect()),
+        exact if exact.is_decimal() => plain_numeric(),
+        other => other.clone(),
     }
 }
 

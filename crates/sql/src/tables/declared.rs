@@ -11,7 +11,8 @@ use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
 use itertools::Itertools;
 use pivotwell_catalog::{Layout, Rounding};
 use pivotwell_dialect::{
-    SCHEMA, TO_CHARACTER, TO_VARYING, UNCONSTRAINED, is_varying, padded, padded_width, varying,
+    PROVISIONAL_NUMERIC, SCHEMA, TO_CHARACTER, TO_VARYING, is_varying, padded, padded_width,
+    varying,
 };
 
 use super::constraints;
@@ -41,6 +42,7 @@ impl Declared {
             | Decimal(ExactNumberInfo::PrecisionAndScale(digits, scale)) => {
                 rounding(DataType::Decimal128(*digits as u8, *scale as i8))
             }
+            Numeric(ExactNumberInfo::None) | Decimal(ExactNumberInfo::None) => Rounding::Never,
             _ => Rounding::ByType,
         };
         let is_padded = matches!(written, Char(_) | Character(_));
@@ -117,6 +119,10 @@ impl Declared {
             let length = layout.constraints.lengths.get(at).copied().flatten();
             let rounding =
                 layout.constraints.conversions.roundings.get(at).copied().unwrap_or_default();
+            // That was a plain `numeric` to an earlier version.
+            let is_plain =
+                rounding == Rounding::ByType && *field.data_type() == PROVISIONAL_NUMERIC;
+            let rounding = if is_plain { Rounding::Never } else { rounding };
             let (is_padded, is_varying) = (padded_width(field).is_some(), is_varying(field));
             Some(Self { length, is_padded, is_varying, rounding })
         });
@@ -128,10 +134,10 @@ fn agreed(mut parts: impl Iterator<Item = Declared>) -> Declared {
     parts.all_equal_value().unwrap_or(Declared::COMPUTED)
 }
 
-/// A negative scale is stored as 0, and `numeric(38, 20)` has the type of a plain `numeric`.
+/// A negative scale is stored as 0, and `numeric(38, 20)` has the type that a plain `numeric` once had.
 fn rounding(declared: DataType) -> Rounding {
     match declared {
-        DataType::Decimal128(_, scale) if scale < 0 || declared == UNCONSTRAINED => {
+        DataType::Decimal128(_, scale) if scale < 0 || declared == PROVISIONAL_NUMERIC => {
             Rounding::To(scale)
         }
         _ => Rounding::ByType,

@@ -16,8 +16,8 @@ use itertools::Itertools;
 use pivotwell_catalog::{Layout, Rounding, Table, TableDefinition};
 use pivotwell_dialect::Json;
 use pivotwell_dialect::{
-    FIT_LENGTH, FIT_SCALE, SCHEMA, TO_CHARACTER, UNCONSTRAINED, folded, padded_width,
-    quote_identifier, to_error, written_in,
+    FIT_LENGTH, FIT_SCALE, PROVISIONAL_NUMERIC, SCHEMA, TO_CHARACTER, folded, is_plain_numeric,
+    padded_width, provisional_type, quote_identifier, to_error, written_cast, written_in,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
@@ -106,7 +106,7 @@ impl Insertion {
 
     /// Of the columns that the query fills, in its order.
     pub fn column_types(&self) -> Vec<DataType> {
-        self.positions.iter().map(|&at| self.field(at).data_type().clone()).collect()
+        self.positions.iter().map(|&at| provisional_type(self.field(at).data_type())).collect()
     }
 
     fn field(&self, position: usize) -> &Field {
@@ -284,7 +284,9 @@ impl Insertion {
             Rounding::To(scale) => {
                 cast(cast(value, DataType::Decimal128(38, scale)), wanted.clone())
             }
-            Rounding::ByType if *wanted != UNCONSTRAINED => cast(value, wanted.clone()),
+            Rounding::ByType if *wanted != PROVISIONAL_NUMERIC => {
+                written_cast(value, wanted.clone())
+            }
             Rounding::ByType | Rounding::Never => {
                 FIT_SCALE.call(vec![value, lit(ScalarValue::try_from(wanted).map_err(to_error)?)])
             }
@@ -317,6 +319,7 @@ fn spelled(data_type: &DataType) -> Option<ast::DataType> {
         Float32 => "REAL",
         Float64 => "DOUBLE PRECISION",
         Decimal128(..) => "NUMERIC",
+        _ if is_plain_numeric(data_type) => "NUMERIC",
         Utf8View => "TEXT",
         Date32 => "DATE",
         Time64(_) => "TIME",
@@ -332,7 +335,7 @@ fn spelled(data_type: &DataType) -> Option<ast::DataType> {
 }
 
 fn check_assignable(given: &DataType, column: &Field) -> Result<()> {
-    let wanted = column.data_type();
+    let (given, wanted) = (&provisional_type(given), &provisional_type(column.data_type()));
     let is_moment = |it: &DataType| matches!(it, DataType::Date32 | DataType::Timestamp(..));
     let is_span = |it: &DataType| matches!(it, DataType::Interval(_) | DataType::Duration(_));
     let alike = std::mem::discriminant(given) == std::mem::discriminant(wanted)

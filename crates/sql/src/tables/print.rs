@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, StringViewArray};
 use arrow::datatypes::{DataType, Int64Type, TimeUnit};
 use datafusion::common::{DataFusionError, Result};
-use pivotwell_dialect::raise;
+use pivotwell_dialect::{is_plain_numeric, raise};
 use pivotwell_operators::batch::{cast_strictly, change_deeply, is_json};
 use pivotwell_protocol::Error;
 
@@ -37,7 +37,7 @@ fn printable(values: ArrayRef) -> Result<ArrayRef> {
 }
 
 fn is_composite(data_type: &DataType) -> bool {
-    data_type.is_nested() && !is_json(data_type)
+    data_type.is_nested() && !is_json(data_type) && !is_plain_numeric(data_type)
 }
 
 /// For the types to which no text can be cast.

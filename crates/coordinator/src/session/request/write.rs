@@ -1,13 +1,15 @@
 //! From the text of `CREATE TABLE`, `INSERT` or `COPY … FROM` to the query that writes its files.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Fields};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{LogicalPlan, Projection};
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
 use futures::FutureExt;
 use pivotwell_catalog::duplicate_table;
-use pivotwell_dialect::{padded_width, to_error, with_own_spaces};
+use pivotwell_dialect::{
+    holds_plain_numeric, padded_width, to_error, with_own_spaces, written_cast,
+};
 use pivotwell_protocol::{Error, Result};
 use pivotwell_sql::lower::{Lowered, lower};
 use pivotwell_sql::tables::{Creation, Insertion, Source};
@@ -92,6 +94,10 @@ impl Request {
         let (definition, layout) = creation.define(&written, &schema, &layouts)?;
         let rows = match source {
             Source::Query(_) => {
+                let plan = match as_stored(written, definition.schema.fields())? {
+                    Some(converted) => self.optimize(state.clone(), converted)?.plan,
+                    None => plan,
+                };
                 let has_no_width = |at| padded_width(definition.schema.field(at)) == Some(0);
                 let plan = with_own_spaces(plan, has_no_width).map_err(to_error)?;
                 Some(lower(&plan, &state).await?)
@@ -151,4 +157,20 @@ impl Request {
             _ => Err(no_write()),
         }
     }
+}
+
+/// A plan as written, with a cast of each column that is stored with a plain `numeric`. `None` if none is.
+fn as_stored(written: LogicalPlan, stored: &Fields) -> Result<Option<LogicalPlan>> {
+    if !stored.iter().any(|field| holds_plain_numeric(field.data_type())) {
+        return Ok(None);
+    }
+    let values = written.schema().iter().zip(stored).enumerate().map(|(at, (column, field))| {
+        match holds_plain_numeric(field.data_type()) {
+            true => written_cast(column.into(), field.data_type().clone()),
+            false => column.into(),
+        }
+        .alias(format!("stored {at}"))
+    });
+    let rows = Projection::try_new(values.collect(), written.into()).map_err(to_error)?;
+    Ok(Some(LogicalPlan::Projection(rows)))
 }

@@ -4,14 +4,12 @@
 
 use std::ops::{Add, Div, Mul, Neg};
 
-use super::{Computed, Decimal, Fault, MOST_DIGITS, POWERS_OF_TEN};
+use super::{MOST_DIGITS, Number};
 
 /// The second is what the first was rounded by.
 #[derive(Clone, Copy, Debug)]
 pub struct Wide(pub f64, f64);
 
-/// Beyond this, digits before the point would be wrong.
-const LARGEST_TRUSTED: f64 = 1e28;
 const LN_2: Wide = Wide(std::f64::consts::LN_2, 2.319_046_813_846_299_6e-17);
 
 impl Wide {
@@ -27,17 +25,21 @@ impl Wide {
     }
 
     fn power_of_ten(exponent: i32) -> Self {
-        Self::of_digits(POWERS_OF_TEN[exponent.clamp(0, MOST_DIGITS) as usize] as i128)
+        Self::of_digits(10_i128.pow(exponent.unsigned_abs()))
     }
 
-    /// Rounded to a scale from 0 to 38.
-    pub fn to_decimal(self, scale: i32) -> Computed {
+    /// If it has no more than 38 digits, and no more decimals.
+    pub fn of(value: &Number) -> Option<Self> {
+        let short = value.to_decimal().filter(|short| short.scale <= MOST_DIGITS)?;
+        Some(Self::of_digits(short.digits) / Self::power_of_ten(short.scale))
+    }
+
+    /// Rounded to a scale at which it has no more than 38 digits.
+    pub fn to_number(self, scale: i32) -> Number {
         let scaled = self * Self::power_of_ten(scale);
-        if scaled.0.is_nan() || scaled.0.abs() >= 1e38 || self.0.abs() >= LARGEST_TRUSTED {
-            return Err(Fault::Overflow);
-        }
         let high = scaled.0.trunc();
-        Ok(Decimal { digits: high as i128 + (scaled.0 - high + scaled.1).round() as i128, scale })
+        let digits = high as i128 + (scaled.0 - high + scaled.1).round() as i128;
+        Number { digits: digits.into(), scale }
     }
 
     /// `e^x = 2^k * e^r`. A short series gives `e^(r/256) - 1`, which is then squared back.
@@ -71,12 +73,6 @@ impl Wide {
 impl From<f64> for Wide {
     fn from(value: f64) -> Self {
         Self(value, 0.0)
-    }
-}
-
-impl From<Decimal> for Wide {
-    fn from(value: Decimal) -> Self {
-        Self::of_digits(value.digits) / Self::power_of_ten(value.scale)
     }
 }
 

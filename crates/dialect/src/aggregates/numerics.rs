@@ -1,0 +1,140 @@
+//! Sums, averages and variances of plain `numeric`s, and of decimals of more than 38 digits.
+//!
+//! The values of each scale are summed apart. So no row is rescaled, and a sliding window's sum loses the
+//! decimals of the rows that have left it.
+
+use datafusion::arrow::array::ArrayRef;
+use datafusion::arrow::array::AsArray;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Result, internal_err};
+use num_bigint::BigInt;
+
+use super::Kind;
+use super::accumulate::{Call, Total};
+use super::exact::{read_count, write_count};
+use super::floats::written;
+use crate::functions::{Number, Numbers, plain_numerics, to_number};
+
+#[derive(Clone, Debug, Default)]
+pub struct NumericSum<const SQUARES: bool> {
+    parts: Vec<Part>,
+    /// The most that it has held on the heap.
+    bytes: usize,
+}
+
+/// Of the values of one scale.
+#[derive(Clone, Debug, Default)]
+struct Part {
+    scale: i32,
+    count: u64,
+    /// Of their digits, and of the squares of those.
+    sums: [BigInt; 2],
+}
+
+impl<const SQUARES: bool> NumericSum<SQUARES> {
+    /// Returns how many bytes that has allocated.
+    fn plus(&mut self, more: Part) -> usize {
+        match self.parts.iter_mut().find(|part| part.scale == more.scale) {
+            Some(part) => {
+                part.count = part.count.wrapping_add(more.count);
+                part.sums.iter_mut().zip(more.sums).for_each(|(sum, term)| *sum += term);
+            }
+            None => {
+                self.parts.reserve_exact(1);
+                self.parts.push(more);
+            }
+        }
+        // A big integer can have twice the room that it needs, and has at least four words.
+        let room = |sum: &BigInt| sum.bits() as usize / 4 + 32;
+        let sums = self.parts.iter().flat_map(|part| &part.sums[..=usize::from(SQUARES)]);
+        let held = self.parts.capacity() * size_of::<Part>() + sums.map(room).sum::<usize>();
+        let more = held.saturating_sub(self.bytes);
+        self.bytes += more;
+        more
+    }
+
+    fn result(&self, kind: Kind) -> Result<Option<Number>> {
+        let parts = || self.parts.iter().filter(|part| part.count > 0);
+        let count: u64 = parts().map(|part| part.count).sum();
+        let total = |at: usize, times: i32| {
+            let term = |part: &Part| Number::new(part.sums[at].clone(), times * part.scale);
+            parts().map(term).fold(Number::default(), Number::plus)
+        };
+        Ok(match kind {
+            _ if count == 0 => None,
+            Kind::Sum => Some(total(0, 1)),
+            Kind::Average => Some(total(0, 1).over(&Number::whole(count))?),
+            Kind::Of(statistic) => statistic.of_numbers(count, total(0, 1), total(1, 2))?,
+            other => return internal_err!("{other:?} of a numeric"),
+        })
+    }
+}
+
+impl<const SQUARES: bool> Total for NumericSum<SQUARES> {
+    fn state_types(_: Kind) -> Vec<DataType> {
+        vec![DataType::LargeBinary]
+    }
+
+    fn add<const RETRACT: bool>(
+        totals: &mut [Self],
+        values: &[ArrayRef],
+        rows: impl Iterator<Item = (usize, usize)>,
+    ) -> Result<usize> {
+        let values = Numbers::of(&values[0])?;
+        let add = |(row, group): (usize, usize)| {
+            let Number { digits, scale } = values.get(row)?;
+            let square = if SQUARES { &digits * &digits } else { BigInt::ZERO };
+            Ok(totals[group].plus(match RETRACT {
+                true => Part { scale, count: u64::MAX, sums: [-digits, -square] },
+                false => Part { scale, count: 1, sums: [digits, square] },
+            }))
+        };
+        rows.map(add).sum()
+    }
+
+    fn merge(
+        totals: &mut [Self],
+        states: &[ArrayRef],
+        rows: impl Iterator<Item = (usize, usize)>,
+    ) -> Result<usize> {
+        let (states, mut allocated) = (states[0].as_binary::<i64>(), 0);
+        for (row, group) in rows {
+            let state = &mut states.value(row);
+            while !state.is_empty() {
+                let (scale, count) = (read_count(state)? as i32, read_count(state)?);
+                let sums = [read_sum(state)?, read_sum(state)?];
+                allocated += totals[group].plus(Part { scale, count, sums });
+            }
+        }
+        Ok(allocated)
+    }
+
+    fn state(totals: &[Self], _: &Call) -> Vec<ArrayRef> {
+        written(totals, |total, out| {
+            for part in &total.parts {
+                write_count(part.scale as u64, out);
+                write_count(part.count, out);
+                for bytes in part.sums.iter().map(BigInt::to_signed_bytes_le) {
+                    write_count(bytes.len() as u64, out);
+                    out.extend(bytes);
+                }
+            }
+        })
+    }
+
+    fn finish(totals: &mut [Self], call: &Call) -> Result<ArrayRef> {
+        to_number(&plain_numerics(totals.iter().map(|it| it.result(call.kind)))?, &call.output)
+    }
+
+    fn allocated_bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+fn read_sum(state: &mut &[u8]) -> Result<BigInt> {
+    let length = read_count(state)? as usize;
+    match state.split_off(..length) {
+        Some(bytes) => Ok(BigInt::from_signed_bytes_le(bytes)),
+        None => internal_err!("the state of a sum is cut short"),
+    }
+}

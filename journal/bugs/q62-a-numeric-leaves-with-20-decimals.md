@@ -1,0 +1,16 @@
+# q62: as an Arrow decimal, a plain `numeric` has 20 decimals (open)
+
+**Shows.** Over Flight SQL and in an export to Parquet, 1 / 7e9 keeps 11 of its 19 digits, and an average above 10¹⁸ is 22003. One that would
+keep fewer than 8 digits is 22003 too. PostgreSQL's protocol, the shell, CSV and stored tables have every digit.
+
+**Cause.** Arrow and Parquet have no decimal with a scale for each value, and a stream's or a file's type is fixed before its
+first row. In 38 digits no scale holds both of those values.
+
+**Done.** `SET pivotwell.arrow_numeric = decimal256` keeps at least 16 digits of any value below 10³⁸ or fails, and `exact` keeps all. A cast to a wider
+`numeric(p, s)` or to text does so for one column, also in an export.
+
+**Tried.** 256 bits cannot be the default. DuckDB 1.5 refuses such an Arrow column, and reads it from Parquet as a double, so
+every average would be lost to it. The type cannot wait for the first rows either, since a client needs its ticket, which
+comes with the schema, to outlive its coordinator.
+
+**Test.** `test_q62_…` in `tests/test_plain_numerics.py`, expected to fail.
