@@ -8,6 +8,9 @@ keep fewer than 8 digits, and still rounded products and powers at 20 decimals.
 **Fix.** It is a type of its own, in which each value has its digits and its scale. [The journal](../numbers.md) says why it is
 not a wider decimal.
 
+The plain `numeric` columns of earlier versions are read as such, and their files stay as they are. That was tried with folders of
+`2a11e0a` and `8357d6a`: rows, keys, views and new inserts were right. A column that `2a11e0a` declared `numeric(38, 20)` cannot be told from them, and no longer rounds.
+
 **Test.** `test_q31_…` in `tests/bugs/test_sql.py`. `tests/test_plain_numerics.py` compares the very text with PostgreSQL's, through
 every operator, and for random operands of up to 50 digits.
 

@@ -9,3 +9,4 @@
 **Test.** `test_q50_…` in `tests/bugs/test_sql.py`, and the stored columns of `tests/sql/plain_numerics.txt`.
 
 **Cost.** Such a column is slower, and no scan skips by it. A cast to `numeric(p, s)` in the query avoids both.
+A computed column of an earlier version keeps its scale, unless that was a quotient's. `CREATE OR REPLACE TABLE … AS SELECT x::numeric …` frees it.

@@ -233,8 +233,7 @@ def test_k6_k26_an_edge_value_is_stored_as_it_was_sent(both, name):
 
 def test_k6_a_number_that_no_decimal_holds_is_not_rounded_unasked(both):
     ours, tiny = both[0], Decimal("1E-400")
-    with pytest.raises(psycopg.errors.NumericValueOutOfRange):
-        ours.execute("SELECT %s = 0", [tiny])
+    assert ours.execute("SELECT %s = 0, %s", [tiny, tiny]).fetchall() == [(False, tiny)]
     assert ours.execute("SELECT %s::numeric(5, 2)", [tiny]).fetchall() == [(0,)]
 
 

@@ -16,6 +16,7 @@ mod history;
 mod lease;
 mod manifests;
 mod migrations;
+mod numerics;
 mod ownership;
 mod recorder;
 mod statistics;

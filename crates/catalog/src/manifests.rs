@@ -92,7 +92,7 @@ pub struct ColumnRule {
 /// What a `numeric` column does with a value that has more decimals than the column's type.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Rounding {
-    /// Its type tells. That which earlier versions gave a plain `numeric` refuses the value.
+    /// It rounds the value, unless it is a plain `numeric`.
     #[default]
     ByType,
     /// Nobody declared its scale, so it refuses the value. Such a column is now made a plain `numeric`.

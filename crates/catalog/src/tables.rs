@@ -16,7 +16,7 @@ use crate::contents::Edit;
 use crate::database::repeated;
 use crate::manifests::{REVISION, mark_dropped};
 use crate::statistics::{decode_schema, encode_schema};
-use crate::{Catalog, Database, Durability, Row, Statistics, Transaction, values};
+use crate::{Catalog, Database, Durability, Row, Statistics, Transaction, numerics, values};
 
 /// The counter that every change to a table advances. It also gives out their ids.
 const VERSION: &str = "tables";
@@ -55,6 +55,7 @@ pub(crate) struct Registry {
 impl TableDefinition {
     /// Of a table whose files the workers keep.
     pub fn stored(name: String, schema: SchemaRef) -> Self {
+        let schema = numerics::marked(schema);
         Self { name, location: String::new(), schema, declared: false, format: Format::default() }
     }
 
@@ -253,12 +254,13 @@ fn read_table(row: &Row) -> Result<Table> {
     // An older row ends before the fields that were added since, and zeros decode as their defaults.
     let padded = row.get::<Option<Vec<u8>>>(7)?.map(|bytes| [&bytes[..], &[0; 8]].concat());
     let format = padded.map(|bytes| postcard::from_bytes(&bytes));
+    let (location, schema) = (row.get::<String>(2)?, decode_schema(&row.get::<Vec<u8>>(3)?)?);
     Ok(Table {
         id: row.get(0)?,
         definition: TableDefinition {
             name: row.get(1)?,
-            location: row.get(2)?,
-            schema: decode_schema(&row.get::<Vec<u8>>(3)?)?,
+            schema: if location.is_empty() { numerics::upgraded(schema) } else { schema },
+            location,
             declared: row.get(4)?,
             format: format.transpose().map_err(Error::internal)?.unwrap_or_default(),
         },

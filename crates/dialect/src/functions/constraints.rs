@@ -39,14 +39,13 @@ pub static FIT_LENGTH: Function = LazyLock::new(|| {
 });
 
 /// `__fit_scale(number, like)` is the cast to the decimal type of `like`, and fails where that would
-/// round. It is for the columns to which an earlier version gave a scale that nobody had declared. A float has
-/// no exact decimals, so one that was a plain `numeric` need only keep eight of its digits.
+/// round. It is for the computed columns of earlier versions, and for the key of a `RANGE`. A plain `numeric`
+/// that is made such a key need only keep eight of its digits.
 pub static FIT_SCALE: Function = LazyLock::new(|| {
     cast_like("__fit_scale", |args, to| {
         let &DataType::Decimal128(_, scale) = to else { return plan_err!("{to} has no scale") };
         let (given, stored) = (&args[0], to_number(&args[0], to)?);
-        let may_round = (given.data_type().is_floating() || is_plain_numeric(given.data_type()))
-            && *to == PROVISIONAL_NUMERIC;
+        let may_round = *to == PROVISIONAL_NUMERIC;
         let (exact, scale) = (Numbers::of(&to_number(given, &plain_numeric())?)?, i32::from(scale));
         let mut all_fit = true;
         for row in (0..stored.len()).filter(|row| stored.is_valid(*row)) {

@@ -119,14 +119,12 @@ impl Declared {
             let length = layout.constraints.lengths.get(at).copied().flatten();
             let rounding =
                 layout.constraints.conversions.roundings.get(at).copied().unwrap_or_default();
-            // That was a plain `numeric` to an earlier version.
-            let is_plain =
-                rounding == Rounding::ByType && *field.data_type() == PROVISIONAL_NUMERIC;
-            let rounding = if is_plain { Rounding::Never } else { rounding };
             let (is_padded, is_varying) = (padded_width(field).is_some(), is_varying(field));
             Some(Self { length, is_padded, is_varying, rounding })
         });
-        declared.unwrap_or_default()
+        // An external table has that type for a plain `numeric`.
+        let is_plain = *field.data_type() == PROVISIONAL_NUMERIC;
+        declared.unwrap_or(if is_plain { Self::COMPUTED } else { Self::default() })
     }
 }
 
@@ -134,12 +132,10 @@ fn agreed(mut parts: impl Iterator<Item = Declared>) -> Declared {
     parts.all_equal_value().unwrap_or(Declared::COMPUTED)
 }
 
-/// A negative scale is stored as 0, and `numeric(38, 20)` has the type that a plain `numeric` once had.
+/// A negative scale is stored as 0.
 fn rounding(declared: DataType) -> Rounding {
     match declared {
-        DataType::Decimal128(_, scale) if scale < 0 || declared == PROVISIONAL_NUMERIC => {
-            Rounding::To(scale)
-        }
+        DataType::Decimal128(_, scale @ ..0) => Rounding::To(scale),
         _ => Rounding::ByType,
     }
 }

@@ -16,8 +16,8 @@ use itertools::Itertools;
 use pivotwell_catalog::{Layout, Rounding, Table, TableDefinition};
 use pivotwell_dialect::Json;
 use pivotwell_dialect::{
-    FIT_LENGTH, FIT_SCALE, PROVISIONAL_NUMERIC, SCHEMA, TO_CHARACTER, folded, is_plain_numeric,
-    padded_width, provisional_type, quote_identifier, to_error, written_cast, written_in,
+    FIT_LENGTH, FIT_SCALE, SCHEMA, TO_CHARACTER, folded, is_plain_numeric, padded_width,
+    provisional_type, quote_identifier, to_error, written_cast, written_in,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
@@ -282,14 +282,12 @@ impl Insertion {
                 TO_CHARACTER.call(vec![value, lit(0_i64)])
             }
             Rounding::To(scale) => {
-                cast(cast(value, DataType::Decimal128(38, scale)), wanted.clone())
+                written_cast(cast(value, DataType::Decimal128(38, scale)), wanted.clone())
             }
-            Rounding::ByType if *wanted != PROVISIONAL_NUMERIC => {
-                written_cast(value, wanted.clone())
-            }
-            Rounding::ByType | Rounding::Never => {
+            Rounding::Never if wanted.is_decimal() => {
                 FIT_SCALE.call(vec![value, lit(ScalarValue::try_from(wanted).map_err(to_error)?)])
             }
+            _ => written_cast(value, wanted.clone()),
         })
     }
 }

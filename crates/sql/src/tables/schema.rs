@@ -205,7 +205,8 @@ fn holds(wanted: &DataType, stored: &DataType, declared: bool) -> bool {
         (&found, &wanted),
         (DataType::Time32(_) | DataType::Time64(_), DataType::Interval(_))
     );
-    let casts = || found.is_string() || is_span || can_cast_types(&found, &wanted);
+    let like = pivotwell_dialect::provisional_type(&wanted);
+    let casts = || found.is_string() || is_span || can_cast_types(&found, &like);
     widens(&found, &wanted) || (declared && casts())
 }
 

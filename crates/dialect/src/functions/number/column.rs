@@ -24,7 +24,7 @@ use super::Number;
 use crate::functions::conversion::cast;
 
 pub const PROVISIONAL_SCALE: i8 = 20;
-/// Exports have it too, and so do the plain `numeric` columns of earlier versions. So its trailing zeros
+/// Exports and external tables have it too, and so do the files of earlier versions. So its trailing zeros
 /// are not printed.
 pub const PROVISIONAL_NUMERIC: DataType = DataType::Decimal128(38, PROVISIONAL_SCALE);
 
