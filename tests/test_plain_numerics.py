@@ -52,7 +52,9 @@ def outcome(connection: psycopg.Connection, script: str, *values) -> tuple | str
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory) -> Iterator[Cluster]:
-    with Cluster(tmp_path_factory.mktemp("cluster"), allow=[tmp_path_factory.getbasetemp()]) as cluster:
+    with Cluster(
+        tmp_path_factory.mktemp("cluster"), allow=[tmp_path_factory.getbasetemp()]
+    ) as cluster:
         yield cluster
 
 
@@ -73,7 +75,9 @@ def assert_same(engines, script: str, *values) -> None:
         assert ours == expected, script
     else:
         assert ours[0] == expected[0], script
-        assert (list(ours[1] - expected[1])[:2], list(expected[1] - ours[1])[:2]) == ([], []), script
+        assert (list(ours[1] - expected[1])[:2], list(expected[1] - ours[1])[:2]) == ([], []), (
+            script
+        )
 
 
 @pytest.mark.parametrize("script", list(scripts()))
@@ -101,11 +105,35 @@ def test_random_functions_have_postgresqls_digits(engines):
         digits = draw.randrange(10 ** draw.choice([1, 2, 5, 12, 30, 50]))
         return f"{digits + 1}e{draw.choice([-60, -25, -12, -6, -3, -2, -1, 0, 0, 2, 20])}"
 
-    rows = ", ".join(f"({number()}, {number()}, {draw.randrange(-999, 999)}e-2)" for _ in range(300))
-    assert_same(engines, f"CREATE TABLE drawn (x numeric, y numeric, z numeric); INSERT INTO drawn VALUES {rows}")
-    for value in ["x / y", "-x % y", "sqrt(x)", "ln(x)", "log(x)", "log(x + 1, y)", "exp(z)", "x ^ (z / 9)"]:
+    rows = ", ".join(
+        f"({number()}, {number()}, {draw.randrange(-999, 999)}e-2)" for _ in range(300)
+    )
+    assert_same(
+        engines,
+        f"CREATE TABLE drawn (x numeric, y numeric, z numeric); INSERT INTO drawn VALUES {rows}",
+    )
+    for value in [
+        "x / y",
+        "-x % y",
+        "sqrt(x)",
+        "ln(x)",
+        "log(x)",
+        "log(x + 1, y)",
+        "exp(z)",
+        "x ^ (z / 9)",
+    ]:
         assert_same(engines, f"SELECT x, y, z, {value} FROM drawn")
     assert_same(engines, "SELECT floor(z), avg(x), stddev(y) FROM drawn GROUP BY 1")
+
+
+def test_a_struct_a_map_and_a_list_hold_it_as_a_number(engines):
+    ours = engines[0]
+    ours.execute("CREATE TABLE nests AS SELECT named_struct('a', 1.5) AS s, map(['k'], [1.5]) AS m")
+    ours.execute("INSERT INTO nests VALUES (named_struct('a', 10.125), map(['k'], [10.125]))")
+    rows = ours.execute("SELECT s, m FROM nests ORDER BY s.a DESC").fetchall()
+    assert rows[0] == ("{a: 10.125}", "{k: 10.125}")
+    sql = "SELECT array_sort(array_agg(s.a)), array_has(array_agg(s.a), 1.500) FROM nests"
+    assert ours.execute(sql).fetchall() == [([Decimal("1.5"), Decimal("10.125")], True)]
 
 
 def over_flight(cluster: Cluster, *statements: str) -> pa.Table:
@@ -123,15 +151,26 @@ def test_flight_gives_decimals_that_duckdb_reads(cluster, engines):
 
 
 def test_flight_gives_wide_decimals_if_asked(cluster, engines):
-    wide, sql = "SET pivotwell.arrow_numeric = decimal256", "SELECT avg(big), 1e-9 / sum(id) FROM amounts WHERE id < 3"
+    wide, sql = (
+        "SET pivotwell.arrow_numeric = decimal256",
+        "SELECT avg(big), 1e-9 / sum(id) FROM amounts WHERE id < 3",
+    )
     rows = over_flight(cluster, wide, sql)
     assert tuple(column[0].as_py() for column in rows.columns) == engines[1].execute(sql).fetchone()
     with pytest.raises(Exception, match="22003"):
         over_flight(cluster, wide, "SELECT v / 3 FROM amounts WHERE id = 9")
 
 
-@known_issue("by default Flight SQL and Parquet give a numeric of no scale 18 digits and 20 decimals")
-@pytest.mark.parametrize("sql", ["SELECT 1 / (7e9 * id) FROM amounts WHERE id = 1", "SELECT avg(big) FROM amounts WHERE id < 3"])
+@known_issue(
+    "by default Flight SQL and Parquet give a numeric of no scale 18 digits and 20 decimals"
+)
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT 1 / (7e9 * id) FROM amounts WHERE id = 1",
+        "SELECT avg(big) FROM amounts WHERE id < 3",
+    ],
+)
 def test_q62_flight_gives_every_digit_unasked(cluster, engines, sql):
     assert over_flight(cluster, sql)[0][0].as_py() == engines[1].execute(sql).fetchone()[0]
 
@@ -150,4 +189,7 @@ def test_an_export_is_loaded_again(engines, tmp_path, kind, rows):
     ours.execute(f"CREATE TABLE from_{kind} (v numeric, vs numeric[])")
     ours.execute(f"COPY from_{kind} FROM '{path}'")
     loaded = ours.execute(f"SELECT * FROM from_{kind} ORDER BY v").fetchall()
-    assert loaded == ours.execute(f"SELECT v, ARRAY[v] FROM amounts WHERE {rows} ORDER BY v").fetchall()
+    assert (
+        loaded
+        == ours.execute(f"SELECT v, ARRAY[v] FROM amounts WHERE {rows} ORDER BY v").fetchall()
+    )

@@ -13,7 +13,6 @@ import pytest
 
 from harness import disks
 from harness.cluster import Cluster, wait_until
-from tests.bugs import known_issue
 
 SMALL = {"workers": 2, "slots": 1, "memory": "512MiB", "disk": "512MiB"}
 

@@ -8,7 +8,6 @@ import re
 from collections.abc import Callable
 from dataclasses import dataclass
 from decimal import Decimal
-from fractions import Fraction
 
 from tests.fuzz.expressions import exact
 from tests.fuzz.expressions.engines import Answer, Referee

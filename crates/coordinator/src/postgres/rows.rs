@@ -12,7 +12,8 @@ use pgwire::api::Type;
 use pgwire::messages::data::MESSAGE_TYPE_BYTE_DATA_ROW;
 use pivotwell_calendar::{Interval, Zone, print};
 use pivotwell_dialect::{Kind, to_error};
-use pivotwell_operators::batch::cast_strictly;
+use pivotwell_operators::batch::{cast_strictly, change_deeply};
+use pivotwell_operators::numerics::{self, is_plain_numeric};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::types::{EPOCH_DAYS, Format, MICROS_PER_DAY, column_types, list_element, postgres_type};
@@ -206,6 +207,11 @@ fn strings(array: &ArrayRef) -> Result<StringViewArray> {
     if array.data_type().is_string() {
         return Ok(cast(array, &DataType::Utf8View)?.as_string_view().clone());
     }
+    let array = &change_deeply(array, &|part| match is_plain_numeric(part.data_type()) {
+        true => pivotwell_dialect::print(&part),
+        false => Ok(part),
+    })
+    .map_err(to_error)?;
     let options = FormatOptions::new().with_null("NULL");
     let formatter = ArrayFormatter::try_new(array, &options).map_err(unsendable)?;
     let values = (0..array.len()).map(|row| formatter.value(row).try_to_string().map(Some));
@@ -240,7 +246,7 @@ fn decimal(array: &ArrayRef, binary: bool) -> Result<Writer> {
             decimal(&cast(array, &DataType::Decimal128(38, scale))?, binary)
         }
         DataType::Struct(_) => {
-            let texts = pivotwell_operators::numerics::texts(array)?;
+            let texts = numerics::texts(array)?;
             Ok(Box::new(move |row, out| match binary {
                 true => numeric::encode(texts.value(row).as_bytes(), out),
                 false => out.extend_from_slice(texts.value(row).as_bytes()),

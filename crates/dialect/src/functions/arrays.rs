@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, Int32Array, Int32Builder, ListArray,
-    ListBuilder, StringViewArray, StringViewBuilder, StructArray, UInt64Array,
+    ListBuilder, MapArray, StringViewArray, StringViewBuilder, StructArray, UInt64Array,
 };
 use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::compute::{concat, take};
@@ -192,7 +192,7 @@ pub static READ_ARRAY: Function = LazyLock::new(|| {
     )
 });
 
-/// `cast_items(list, like)` casts each item as it would be alone, or each field of a struct.
+/// `cast_items(list, like)` casts each item as it would be alone, or each part of a struct or a map.
 pub static CAST_ITEMS: Function = LazyLock::new(|| {
     cast_like("cast_items", |args, to| {
         if let (Some(own), DataType::Struct(fields)) = (args[0].as_struct_opt(), to) {
@@ -209,6 +209,18 @@ pub static CAST_ITEMS: Function = LazyLock::new(|| {
                 fields.clone(),
                 parts,
                 own.nulls().cloned(),
+            )?));
+        }
+        if let (Some(own), DataType::Map(entry, is_sorted)) = (args[0].as_map_opt(), to) {
+            let (_, offsets, entries, nulls, _) = own.clone().into_parts();
+            let entries = converted(&(Arc::new(entries) as ArrayRef), entry.data_type())?;
+            let entries = entries.as_struct().clone();
+            return Ok(Arc::new(MapArray::try_new(
+                entry.clone(),
+                offsets,
+                entries,
+                nulls,
+                *is_sorted,
             )?));
         }
         let ((_, offsets, items, nulls), item) = (as_list(&args[0])?.into_parts(), item_field(to)?);

@@ -90,6 +90,8 @@ static OF_DECIMALS: LazyLock<Vec<Exact>> = LazyLock::new(|| {
         exact!("power" as "numeric_power", plain, |x, y| number::power(x, y)),
         exact!("div" as "div", widest, |x, y| x.whole_quotient(y)),
         exact!("mod" as "numeric_mod", |types| Ok(remainder_type(types)), |x, y| x.remainder(y), |[x, y]| remainder(x, y)),
+        exact!("gcd" as "numeric_gcd", plain, |x, y| Ok(common_divisor(x, y))),
+        exact!("lcm" as "numeric_lcm", plain, |x, y| common_multiple(x, y)),
         exact!("factorial" as "numeric_factorial", plain, |n| factorial(&n)),
         exact!("width_bucket" as "numeric_bucket", widest, |x, a, b, n| bucket([x, a, b], n.digits)),
     ]
@@ -112,6 +114,7 @@ fn of_exact_numbers<const N: usize>(
 /// The type that holds a `numeric` once it is rounded, which can take another digit.
 pub fn rounded_type(of: &DataType, places: Option<i32>) -> DataType {
     match (digits_of(of), places) {
+        (Some((whole, _)), _) if whole > MOST_DIGITS => plain_numeric(),
         (Some((whole, _)), Some(places)) => fitting_type(whole + 1, places.max(0)),
         (Some((whole, own)), None) => fitting_type(whole + 1, own),
         (None, Some(places)) => fitting_type(MOST_DIGITS, places.max(0)),
@@ -147,6 +150,21 @@ fn remainder_type(operands: &[DataType]) -> DataType {
         (Some(one), Some(other)) => fitting_type(one.0.min(other.0), one.1.max(other.1)),
         _ => plain_numeric(),
     }
+}
+
+fn common_divisor(one: Number, other: Number) -> Number {
+    let ([mut one, mut other], scale) = Number::aligned([one.magnitude(), other.magnitude()]);
+    while other != BigInt::ZERO {
+        (other, one) = (one % &other, other);
+    }
+    Number { digits: one, scale }
+}
+
+fn common_multiple(one: Number, other: Number) -> Computed<Number> {
+    let divisor = common_divisor(one.clone(), other.clone());
+    let scale = divisor.scale;
+    let times = if divisor.is_zero() { Number::default() } else { one.whole_quotient(divisor)? };
+    Ok(times.times(&other).magnitude().rounded(scale, Rounding::TowardZero))
 }
 
 fn factorial(count: &Number) -> Computed<Number> {

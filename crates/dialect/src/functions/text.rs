@@ -3,11 +3,16 @@
 use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray};
-use datafusion::arrow::datatypes::{DataType, Float64Type};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DataFusionError, Result};
+use num_bigint::BigUint;
 use pivotwell_protocol::{Error, SqlState};
 
 use super::arguments::failure;
+use super::arguments::strictly;
+use super::casts::to_number;
+use super::decimal::Rounding;
+use super::number::{Number, Numbers, is_number, plain_numeric};
 use super::{Definition, Function, define};
 use crate::error::{out_of_range, raise};
 use crate::size;
@@ -161,19 +166,25 @@ pub fn quote_name(name: &str) -> String {
 static PRETTY_SIZE: Function = LazyLock::new(|| {
     define(
         "pg_size_pretty",
-        |_| Some(vec![DataType::Float64]),
+        |types| {
+            Some(vec![Some(types.first()?.clone()).filter(is_number).unwrap_or(DataType::Int64)])
+        },
         |_| Ok(DataType::Utf8View),
         |args, _| {
-            let sizes = args[0].as_primitive::<Float64Type>().iter();
-            Ok(Arc::new(sizes.map(|bytes| bytes.map(pretty_size)).collect::<StringViewArray>()))
+            let sizes = Numbers::of(&to_number(&args[0], &plain_numeric())?)?;
+            strictly::<StringViewArray, _>(args, |row| Ok(Some(pretty_size(sizes.get(row.at)?))))
         },
     )
 });
 
-fn pretty_size(bytes: f64) -> String {
-    const UNITS: [&str; 6] = ["bytes", "kB", "MB", "GB", "TB", "PB"];
-    let scaled = |power: usize| (bytes / 1024_f64.powi(power as i32)).round();
-    let power =
-        (0..UNITS.len()).find(|power| scaled(*power).abs() < 10_240.0).unwrap_or(UNITS.len() - 1);
-    format!("{} {}", if power == 0 { bytes } else { scaled(power) }, UNITS[power])
+fn pretty_size(bytes: Number) -> String {
+    const UNITS: [&str; 5] = ["kB", "MB", "GB", "TB", "PB"];
+    let whole = bytes.clone().rounded(0, Rounding::TowardZero).digits;
+    let is_short = |count: &BigUint| *count < BigUint::from(10_240_u32);
+    if is_short(whole.magnitude()) {
+        return format!("{bytes} bytes");
+    }
+    let count = |unit: usize| ((whole.magnitude() >> (10 * unit + 9)) + 1_u8) >> 1_u8;
+    let unit = (0..UNITS.len()).find(|unit| is_short(&count(*unit))).unwrap_or(UNITS.len() - 1);
+    format!("{}{} {}", if bytes.is_negative() { "-" } else { "" }, count(unit), UNITS[unit])
 }

@@ -2,6 +2,7 @@
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::functions_nested::expr_fn::make_array;
 use datafusion::logical_expr::planner::{PlannerResult, RawBinaryExpr, RawFieldAccessExpr};
 use datafusion::logical_expr::{self as planned, ExprSchemable, GetFieldAccess, Operator};
 use datafusion::sql::sqlparser::ast::{AccessExpr, BinaryOperator, Expr, Subscript, Value};
@@ -98,11 +99,22 @@ pub fn operator(pair: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<
     adopt(&mut right, &mut right_type, &left_type);
     let types = [&left_type, &right_type];
     let has_list = types.iter().any(|it| item_type(it).is_some());
+    let are_numbers = types.iter().all(|it| item_type(it).unwrap_or(it).is_numeric());
+    let is_decimal = |it: &DataType| item_type(it).unwrap_or(it).is_decimal();
     Ok(PlannerResult::Planned(match op {
         BinaryOperator::AtArrow if has_list => INCLUDES.call(vec![left, right]),
         BinaryOperator::ArrowAt if has_list => INCLUDES.call(vec![right, left]),
         BinaryOperator::StringConcat if has_list && left_type == right_type => {
             CONCATENATION.call(vec![left, right])
+        }
+        // The planner finds no common type for some numbers.
+        BinaryOperator::StringConcat
+            if has_list && are_numbers && types.iter().any(|it| is_decimal(it)) =>
+        {
+            let list = |operand, own| {
+                if item_type(own).is_some() { operand } else { make_array(vec![operand]) }
+            };
+            CONCATENATION.call(vec![list(left, &left_type), list(right, &right_type)])
         }
         BinaryOperator::StringConcat
             if !has_list

@@ -16,7 +16,7 @@ use crate::algebra::balanced;
 use crate::functions::{
     CAST_ITEMS, CONCATENATION, JSON_SCALAR, Json, PRINT, READ_ARRAY, TEXT, TO_JSON, TO_UUID, UUID,
     failure, holds_plain_numeric, is_fraction, is_number, is_plain_numeric, is_printed, is_row,
-    item_type, plain_numeric,
+    item_type, plain_numeric, provisional_type,
 };
 use crate::local_time::casts_time;
 
@@ -30,9 +30,11 @@ pub fn concerns(from: &DataType, to: &DataType) -> bool {
             || are_records(from, to))
 }
 
-/// Whether both are structs, of which Arrow cannot cast a field.
+/// Whether both are structs or maps, of which Arrow cannot cast a part.
 fn are_records(from: &DataType, to: &DataType) -> bool {
-    let is_record = |it: &DataType| matches!(it, DataType::Struct(_)) && !is_plain_numeric(it);
+    let is_record = |it: &DataType| {
+        matches!(it, DataType::Struct(_) | DataType::Map(..)) && !is_plain_numeric(it)
+    };
     is_record(from) && is_record(to) && (holds_plain_numeric(from) || holds_plain_numeric(to))
 }
 
@@ -129,6 +131,23 @@ fn lists_and_items(function: &str) -> &'static str {
     }
 }
 
+/// DataFusion's own functions of lists, which would compare the texts of plain `numeric`s.
+fn compares_bytes(function: &str) -> bool {
+    let kinds = [
+        "distinct",
+        "except",
+        "has",
+        "intersect",
+        "max",
+        "min",
+        "remove",
+        "replace",
+        "sort",
+        "union",
+    ];
+    function.strip_prefix("array_").is_some_and(|rest| kinds.iter().any(|it| rest.starts_with(it)))
+}
+
 /// Gives a call's lists and items their types. Returns what it stands for, if that is another.
 pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>> {
     if call.name() == "any_item"
@@ -149,6 +168,12 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<E
     {
         check_cast(&value.get_type(schema)?, &DataType::Float64)?;
         *value = json_scalar(std::mem::take(value), false);
+    }
+    if compares_bytes(call.name()) {
+        for operand in &mut call.args {
+            let own = operand.get_type(schema)?;
+            *operand = expr::convert(std::mem::take(operand), &own, &provisional_type(&own));
+        }
     }
     if call.func == *CONCATENATION {
         call.func = array_concat_udf();

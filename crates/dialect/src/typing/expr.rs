@@ -227,7 +227,7 @@ pub fn coerce(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let coerced = match with_doubles(&expr, schema)? {
         Some(doubles) => match TypeCoercionRewriter::new(schema).f_up(expr) {
             Ok(coerced) => coerced.data,
-            Err(error) => return coerce(doubles, schema).or(Err(error)),
+            Err(_) => return coerce(doubles, schema),
         },
         None => TypeCoercionRewriter::new(schema).f_up(expr)?.data,
     };

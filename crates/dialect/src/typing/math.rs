@@ -115,6 +115,7 @@ pub fn call(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
     };
     let wanted = match name {
         "width_bucket" => DataType::Int32,
+        "gcd" | "lcm" if exact.is_some() => return Ok(result),
         "gcd" | "lcm" if kind == DataType::Int16 => DataType::Int32,
         "gcd" | "lcm" => kind,
         _ => return Ok(result),

@@ -119,7 +119,10 @@ pub fn keep_in_choice(choice: &mut Expr, schema: &DFSchema) -> Result<()> {
             results.chain(case.else_expr.as_deref_mut()).collect()
         }
         Expr::ScalarFunction(call)
-            if matches!(call.name(), "coalesce" | "greatest" | "least" | "make_array") =>
+            if matches!(
+                call.name(),
+                "array_concat" | "coalesce" | "greatest" | "least" | "make_array"
+            ) =>
         {
             call.args.iter_mut().collect()
         }

@@ -122,13 +122,14 @@ impl Creation {
     }
 }
 
-/// With a plain `numeric` for each decimal, also in lists and structs.
+/// With a plain `numeric` for each decimal, at any depth.
 fn with_plain_numerics(data_type: &DataType) -> DataType {
     let inner = |it: &FieldRef| {
         Arc::new(Field::clone(it).with_data_type(with_plain_numerics(it.data_type())))
     };
     match data_type {
         DataType::List(item) => DataType::List(inner(item)),
+        DataType::Map(entries, is_sorted) => DataType::Map(inner(entries), *is_sorted),
         DataType::Struct(fields) => DataType::Struct(fields.iter().map(inner).collect()),
         exact if exact.is_decimal() => plain_numeric(),
         other => other.clone(),

@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::{Parameter, Purpose, Value, decimal, inexact, parameter, plain_type};
+use super::{Parameter, Purpose, Value, inexact, parameter, plain_type};
 
 pub fn bind(query: &mut ast::Query, parameters: &[Parameter], purpose: Purpose) -> Result<()> {
     query.visit(&mut Binder { parameters, purpose }).break_value().map_or(Ok(()), Err)
@@ -79,12 +79,28 @@ impl Binder<'_> {
     }
 }
 
+/// The same digits, with the point where the exponent puts it.
+fn without_exponent(number: &str) -> String {
+    let parts = number.split_once(['e', 'E']);
+    let Some((mantissa, Ok(exponent))) = parts.map(|it| (it.0, it.1.parse::<i16>())) else {
+        return number.into();
+    };
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let zeros = "0".repeat(exponent.unsigned_abs().into());
+    let (digits, point) = match exponent {
+        0.. => ([whole, fraction, &zeros].concat(), whole.len() + zeros.len()),
+        _ => ([&zeros, whole, fraction].concat(), whole.len()),
+    };
+    let (whole, fraction) = digits.split_at(point);
+    format!("0{whole}.{}", fraction.trim_end_matches('0')).trim_end_matches('.').into()
+}
+
 /// What is no number is an interval.
 fn constant(text: &str, data_type: Option<&DataType>) -> Result<Expr> {
     let number = text.trim().parse::<f64>().ok();
     match number.filter(|_| !data_type.is_some_and(DataType::is_temporal)) {
         Some(0.0..f64::INFINITY) => {
-            let digits = decimal(text)?.0.trim_start_matches(['+', '-']).into();
+            let digits = without_exponent(text.trim().trim_start_matches(['+', '-']));
             Ok(Expr::value(ast::Value::Number(digits, false)))
         }
         Some(_) => {
