@@ -29,6 +29,7 @@ from tests.promises.relay import Relay
 
 BRIEF, SHORT, MEDIUM = [0.05, 0.5, 0.8, 1.2], [0.2, 1, 2, 4, 7], [0.2, 2, 5, 12, 16]
 LONG, GRAVE = [55, 72], COORDINATOR + CATALOG + EVERYTHING
+STRIKES = WORKER + COORDINATOR
 KILLS = ["kill_workers", "kill_coordinator", "kill_all", "kill_all"]
 STALLS = ["pause", "pause_group", "cut_group", "isolate_group"]
 BLOWS, RESTART = ["kill", "slow", "cut_pair", *GROUP], ["kill_coordinator"]
@@ -49,6 +50,7 @@ SCENARIOS = {
     "long_alone": (1, "postgres", [2, 3], [(["pause_coordinator", "pause_all"], [20, *LONG])]),
     "retirements": (2, "sqlite", [2, 3], [(["retire"], BRIEF), (WORKER + DISK, SHORT)]),
     "backups": (2, "sqlite", [2, 3], [(["back_up"], BRIEF), (WORKER + DISK + COORDINATOR, SHORT)]),
+    "recoveries": (2, "sqlite", [2, 3], [(["back_up"], BRIEF), (DISK, BRIEF), (STRIKES, SHORT)]),
     "relays": (1, "sqlite", [2, 3], [(["kill", "kill", "term", "pause"], BRIEF)] * 2),
     "spills": (1, "sqlite", [2, 3], [(DAMAGE, SHORT)] * 2),
     "power": (1, "sqlite", [1, 2, 3], [(KILLS, BRIEF), (["kill"], BRIEF)]),
@@ -56,7 +58,7 @@ SCENARIOS = {
     "crowd": (2, "sqlite", [2, 3], [(STALLS, [30]), (BLOWS, SHORT), (BLOWS + RESTART, BRIEF)]),
 }
 #: Where the default of four is too few. Beyond 16 workers, wide exchanges go through relays.
-WORKERS = {"retirements": 5, "relays": 20, "crowd": 64}
+WORKERS = {"retirements": 5, "recoveries": 8, "relays": 20, "crowd": 64}
 #: How many times larger the tables are, so that a query is worth many workers.
 SCALES = {"crowd": 11}
 #: The scenarios whose readers ask only for some shapes of query.
@@ -163,8 +165,9 @@ def history(cluster: Cluster) -> dict:
 
 
 def restore(cluster: Cluster, nemesis: faults.Nemesis, plan: dict) -> None:
-    """Loses the catalog, and reads the tables of the last backup."""
-    backup = nemesis.backups[-1]
+    """Loses the catalog. Reads the tables of the last backup, or all that the workers know of."""
+    recovers = plan["scenario"] == "recoveries"
+    backup = nemesis.backups[0 if recovers else -1]
     cluster.stop()
     cluster.set_catalog_aside("lost")
     command = [paths.PROGRAM, "restore", "--catalog", cluster.catalog, "--from", backup["file"]]
@@ -172,11 +175,11 @@ def restore(cluster: Cluster, nemesis: faults.Nemesis, plan: dict) -> None:
     cluster.start()
     doors = {node.name: node.doors for node in cluster.coordinators}
     with clients.connect(cluster.coordinator.doors["sql"], timeout=60) as connection:
-        connection.execute("ALTER SYSTEM ACCEPT CATALOG")
+        connection.execute(f"ALTER SYSTEM {'RECOVER' if recovers else 'ACCEPT'} CATALOG")
     all_active(cluster)
     client = clients.Client(len(ROLES) + 1, plan | {"doors": doors})
     for name in doors:
-        span = [backup["began"], backup["ended"]]
+        span = [time.time()] * 2 if recovers else [backup["began"], backup["ended"]]
         client.read_tables("restored", client.appended, as_of=span, coordinator=name)
 
 

@@ -228,8 +228,9 @@ class Nemesis:
             self.mishaps.append(f"a write that was not synced outlived the power of {names}")
 
     def _back_up(self) -> None:
-        """Only the last two are kept, as only their files are."""
-        file = self.cluster.folder.with_name(f"backup-{len(self.backups) % 2}.db")
+        """The first is kept, and the last two."""
+        number = len(self.backups) % 2 if self.backups else "first"
+        file = self.cluster.folder.with_name(f"backup-{number}.db")
         command = [paths.PROGRAM, "backup", "--catalog", self.cluster.catalog, "--to", file]
         began, done = time.time(), subprocess.run(command, capture_output=True, text=True)
         if done.returncode:
