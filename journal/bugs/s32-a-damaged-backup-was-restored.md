@@ -6,7 +6,7 @@ bit in the text of a view.
 **Cause.** SQLite has no checksums, and reads the missing end of a page as zeros.
 
 **Fix.** A backup ends in a digest of its pages, which SQLite ignores. `restore` checks it, and refuses a file that ends
-inside a page.
+before its last page does. The first fix missed a cut of exactly one page, whose rest it took for an outdated digest.
 
 **Test.** `test_s32_…` in `tests/bugs/test_catalog.py`.
 

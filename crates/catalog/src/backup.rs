@@ -17,9 +17,10 @@ use crate::manifests::{REVISION, begin_backup, end_backup};
 use crate::ownership::LEASE;
 use crate::{Database, Durability, Row, Transaction, Value, migrations, values};
 
-/// SQLite's, and where its header counts the changes to the file.
+/// SQLite's, and where its header counts the changes to the file and its pages.
 const PAGE_BYTES: u64 = 4096;
 const CHANGES_AT: u64 = 24;
+const PAGES_AT: u64 = 28;
 const PIECE_BYTES: u64 = 1 << 20;
 
 /// Replaces the file `to`, all at once. The files that it names are kept, whatever becomes of their
@@ -158,8 +159,11 @@ fn is_undamaged(file: &File) -> io::Result<bool> {
     let size = file.metadata()?.len();
     let mut seal = vec![0; (size % PAGE_BYTES) as usize];
     let pages_end = size - seal.len() as u64;
-    if seal.is_empty() || pages_end == 0 {
-        return Ok(pages_end > 0);
+    let mut pages = [0; 4];
+    let has_all_pages = file.read_exact_at(&mut pages, PAGES_AT).is_ok()
+        && pages_end >= PAGE_BYTES * u64::from(u32::from_be_bytes(pages).max(1));
+    if seal.is_empty() || !has_all_pages {
+        return Ok(has_all_pages);
     }
     file.read_exact_at(&mut seal, pages_end)?;
     let due = seal_of(file, pages_end)?;
