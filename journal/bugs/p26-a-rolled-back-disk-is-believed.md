@@ -1,7 +1,7 @@
 # p26, L12: a coordinator whose whole disk is rolled back gives old answers (narrowed; the rest cannot be fixed)
 
 **How it showed.** The catalog and the file `stamp` were put back to before a view was replaced. The old view answered
-until a worker joined that knew better. So it did at a coordinator that had been down while another replaced the view.
+until a worker joined that knew better. By reading, so it would at a coordinator that had been down while another replaced the view.
 
 **Cause.** A coordinator took its own record for proof. One that is rolled back in place keeps its time of birth, so it
 was not known for a copy. And one of several coordinators never has a record of what the others did without it.

@@ -2,7 +2,7 @@
 
 **How it showed.** The standby stopped hearing, a client read on, and its coordinator and the database died. The other
 coordinator adopted the query from the journal's older part, and made the later pages anew. They need not come in the
-order in which the client had them. A takeover that was lost could likewise be made twice, under one epoch, and the ids
+order in which the client had them, though no wrong row was seen. A takeover that was lost could likewise be made twice, under one epoch, and the ids
 of queries that were lost were given out again while their clients could still come for rows.
 
 **Cause.** The fences of a takeover are all rows of the catalog, and go back with it. The coordinator that could have

@@ -15,3 +15,6 @@ times. So does an `INSERT` that a replacement has overtaken. Any other transacti
 
 **Second try.** The table was read through a view, a scalar subquery, a recursive query and `IN`, into another table,
 across a failed statement and a savepoint, and then replaced. Each commit failed with 40001 and kept the row.
+With the insert at another coordinator, on both catalogs, a replacement by `count(*)`, by `max` through a view, by a sample
+and by `EXISTS` each ran again and saw the row. A replacement by a file that `COPY … TO` has just made of the table does not
+count as having read it.

@@ -13,3 +13,4 @@ cluster is stopped.
 **Cost.** None.
 
 **Second try.** A backup onto a hard link of the running catalog replaced only that name, and later writes survived a kill.
+Other sources and targets were not safe, which is s31.

@@ -17,3 +17,4 @@ the two old counters into a row of `backups`.
 
 **Second try.** A backup was made while a transaction had inserted into one table and replaced another. After its commit and a
 restore, both were as before it, and its files were set aside.
+Three backups that failed did not count among the two that are kept, on both catalogs.

@@ -11,3 +11,4 @@ transaction. After 08007, a `ROLLBACK` or `COMMIT` that follows fails with 08007
 
 **Second try.** Sixteen texts that write and then set, cancel, export, grant or drop something were sent as one message,
 as a pipeline and over Flight SQL. Each either failed or changed the tables, and never both.
+Nine statements that fail after an insert, by a bad setting, a late error, an export or `ALTER WORKER`, left no row.

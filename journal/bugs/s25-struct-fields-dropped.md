@@ -9,3 +9,5 @@
 **Test.** `test_s25_…` in `tests/bugs/test_storage.py`.
 
 **Cost.** None.
+
+**Second try.** Misnamed fields were refused inside an array, a map and a struct, and fields in another order went by name.

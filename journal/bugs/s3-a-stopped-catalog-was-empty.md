@@ -18,3 +18,5 @@ catalog's layout, and does not overwrite views either.
 Backups are now written as files without a log, and such a file is not opened beside one.
 
 **Second try.** A restore into a catalog that had users and no table succeeded, and so removed all logins. It is now refused.
+Three coordinators with an open transaction and a cursor left one whole file after SIGINT, SIGHUP and SIGTERM. A damaged
+backup was restored, which is s32.

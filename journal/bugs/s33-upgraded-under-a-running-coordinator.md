@@ -1,8 +1,8 @@
 # s33: a newer program changed the catalog's layout under coordinators that still ran
 
 **How it showed.** A backup with the new program, just before an upgrade, gave the running cluster's catalog the new
-columns. So did a new coordinator that was started beside the old ones. The old ones insert whole rows, so they could then
-neither renew their leases nor make a view, and they could not be started again.
+columns. The old coordinators insert whole rows, so they could then neither renew their leases nor make a view. A new
+coordinator that is started beside them opens the catalog in the same way.
 
 **Cause.** Whoever opened the catalog applied the migrations, before any check of who else was there.
 

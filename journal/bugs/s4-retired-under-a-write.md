@@ -14,3 +14,4 @@ are also counted and moved (see p2).
 
 **Second try.** Two of three workers were retired and emptied in turn, under an open transaction with six writes of one copy at
 another coordinator. It read all its rows, and committed them.
+With nowhere to move its file, and across a restart of the coordinator, a holder stayed `retiring`, on both catalogs.

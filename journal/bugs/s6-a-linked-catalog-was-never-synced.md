@@ -11,3 +11,5 @@ an error.
 **Test.** `test_s6_…` in `tests/bugs/test_storage.py`.
 
 **Cost.** The lock file now lies beside the target.
+
+**Second try.** The log was synced behind a linked folder, a relative link and a link to no file yet, with two coordinators.

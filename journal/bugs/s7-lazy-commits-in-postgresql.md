@@ -13,3 +13,4 @@ it.
 
 **Second try.** The setting was turned off for the database while the cluster ran, and the server crashed after
 each of two commits. Both rows stayed.
+No row was lost in a crash with the setting made for the database, for the role, in the URL, or by a reload.

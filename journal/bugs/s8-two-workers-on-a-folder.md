@@ -13,3 +13,4 @@ exits. The lock ends with the process, and with a restart in place.
 **Cost.** None.
 
 **Second try.** A second worker that reached the folder by a symbolic link exited after 5 s.
+A second worker whose `tables` was a link to the first's did not join, and the table stayed.

@@ -15,3 +15,6 @@ takes them over.
 
 **Tried.** Folding the log in at once, with no restart, was considered and not built: a checkpoint does not
 verify what it copies, and some file systems drop the page that failed.
+
+**Second try.** The same scenario fails the syncs of a coordinator. No row was lost, but until it had started again its
+statements got 58030, which was mended with p35.

@@ -11,3 +11,6 @@ there before may be the only one, so it is written anew.
 **Tests.** `test_s9_a_copy_whose_sync_has_failed_is_not_believed`.
 
 **Cost.** A worker also syncs the folders above its own when it starts.
+
+**Second try.** In `tests.checker.writes.upkeep` half of a worker's syncs failed for seconds, and what they had not synced was
+then zeroed. No row was lost.

@@ -16,7 +16,17 @@ from harness import disks, flight, paths
 from harness.cluster import Cluster, wait_until
 from harness.postgres import Postgres
 from harness.preload import preloading
-from tests.bugs.test_storage import catalog_command, error_of, remove_catalog, run, small_cluster
+from tests.bugs.test_promises import stage
+from tests.bugs.test_storage import (
+    LOG_SYNCS,
+    catalog_command,
+    error_of,
+    remove_catalog,
+    retire,
+    run,
+    small_cluster,
+    start_another,
+)
 
 LINES = "CREATE OR REPLACE EXTERNAL TABLE k (line TEXT) STORED AS CSV LOCATION '{}'"
 #: No sync of the catalog's log ends while the file that `STALL` names is there.
@@ -343,13 +353,42 @@ def test_s31_a_backup_changes_no_file_that_is_neither_a_catalog_nor_its_backup(c
     assert [file.read_bytes() for file in files] == before
 
 
-@pytest.mark.parametrize("damage", ["a bit", "its end", "a part of a page", "none"])
+@pytest.mark.parametrize("damage", ["a bit", "its end", "a part of a page", "a page", "none"])
 def test_s32_a_damaged_backup_is_not_restored(cluster, tmp_path, damage):
     backup = tmp_path / "monday.db"
     run(cluster, "CREATE VIEW v AS SELECT 1234567 AS n")
     assert catalog_command(cluster, "backup", "--to", backup)
     whole = backup.read_bytes()
     damaged = {"a bit": whole.replace(b"1234567", b"1234566"), "none": whole}
-    backup.write_bytes(damaged.get(damage) or whole[: -1 if damage == "its end" else -100])
+    backup.write_bytes(
+        damaged.get(damage) or whole[: -{"its end": 1, "a page": 4096}.get(damage, 100)]
+    )
     restored = pivotwell("restore", "--catalog", tmp_path / "new.db", "--from", backup)
     assert restored == (damage == "none")
+
+
+def test_s9_a_new_folder_is_synced_into_those_above_it(tmp_path):
+    source, syncs = tmp_path / "syncs.c", tmp_path / "syncs"
+    source.write_text(LOG_SYNCS)
+    environment = preloading(source, tmp_path) | {"SYNCS": str(syncs)}
+    with small_cluster(tmp_path, workers=1, environment=environment) as cluster:
+        own = tmp_path / "a" / "b" / "worker"
+        start_another(cluster, own)
+        wait_until(lambda: cluster.active_workers() == 2, "the worker")
+        folders = [own / "tables", own, *list(own.parents)[:3]]
+        assert set(map(str, folders)) <= set(syncs.read_text().splitlines())
+
+
+def test_s5_a_worker_is_not_retired_while_a_query_needs_its_copy_of_a_dropped_table(tmp_path):
+    with stage(tmp_path, workers=2) as it:
+        first, second = it.cluster.workers
+        it.run(f"ALTER WORKER '{second.name}' RETIRE")
+        assert it.run("CREATE TABLE t WITH (copies = 1) AS SELECT 7::bigint AS n") == []
+        files = disks.copy_counts([first])
+        reading = it.hold("SELECT n FROM t WHERE n <> (SELECT max(n + 0) FROM gated)")
+        wait_until(lambda: it.gate.has_held.value, "the query")
+        assert it.run(f"DROP TABLE t; ALTER WORKER '{second.name}' RESUME") == []
+        retire(it.cluster, first)
+        assert disks.copy_counts([second]) == files
+        it.release()
+        assert reading.result() == [(7,)]

@@ -1,5 +1,6 @@
 """The catalog's database fails over while a query that can be taken over is being read."""
 
+import concurrent.futures
 import contextlib
 
 import psycopg
@@ -95,3 +96,28 @@ def test_p30_a_query_outlives_its_coordinator_and_a_synchronous_failover(tmp_pat
         await_service(cluster, other)
         reader.read(other)
         assert sorted(reader.numbers) == list(range(1, ROWS + 1))
+
+
+def test_s23_a_rollback_after_a_commit_that_is_in_doubt_does_not_report_success(tmp_path):
+    """The database dies inside the commit, and stays away."""
+    stall = """
+        CREATE FUNCTION stall() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN PERFORM pg_sleep(60); END';
+        CREATE CONSTRAINT TRIGGER stall AFTER INSERT ON views INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION stall()"""
+    stalled = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+    with (
+        started(tmp_path) as (cluster, postgres),
+        contextlib.closing(cluster.connect()) as connection,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        with psycopg.connect(postgres.url, autocommit=True) as database:
+            database.execute(stall)
+            connection.execute("BEGIN; CREATE VIEW v AS SELECT 1")
+            committing = pool.submit(connection.execute, "COMMIT")
+            wait_until(lambda: database.execute(stalled).fetchall(), "the commit")
+        postgres.crash()
+        assert committing.exception().sqlstate == "08007"
+        postgres.start()
+        with pytest.raises(psycopg.errors.TransactionResolutionUnknown):
+            connection.execute("ROLLBACK")

@@ -39,10 +39,12 @@ class Gate(FolderStore):
         rows = f"SELECT (hash(range) // 2)::BIGINT AS n FROM range({GATED_ROWS})"
         duckdb.execute(f"COPY ({rows}) TO '{folder}/gated/0.parquet'")
         self.is_open = multiprocessing.get_context("fork").Value("b", 1, lock=False)
+        self.has_held = multiprocessing.get_context("fork").Value("b", 0, lock=False)
         super().__init__(folder, processes=1)
 
     def _answer(self, peer, request: str) -> None:
         while ".parquet " in request and not self.is_open.value:
+            self.has_held.value = 1
             time.sleep(0.02)
         super()._answer(peer, request)
 

@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import itertools
+import random
 import subprocess
 import threading
 from pathlib import Path
@@ -187,7 +188,6 @@ def test_p16_an_archive_that_ends_too_early_is_not_taken_for_all(cluster):
     missed, *told = cluster.workers
     backup = back_up(cluster)
     run(cluster, "CREATE VIEW v AS SELECT 1")
-    wait_until(lambda: len(records(missed)) == max(len(records(it)) for it in told), "the view")
     missed.kill()
     run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
     replace_catalog(cluster, backup)
@@ -267,3 +267,52 @@ def test_p16_a_logout_is_recovered_and_none_is_made_in_an_old_catalog(cluster):
     with cluster.connect(user="root", password="root") as root:
         root.execute(RECOVER)
     assert [ask(address, "/api/queries", Cookie=it).status for it in (ended, open_)] == [401, 200]
+
+
+def test_p16_a_large_catalog_is_archived_on_a_few_of_many_disks(tmp_path):
+    """Its snapshot takes several pieces. The disks that keep it are lost, all but one."""
+    noise = [random.Random(seed).randbytes(100_000).hex() for seed in range(24)]
+    with started(tmp_path, workers=7) as cluster:
+        backup = back_up(cluster)
+        views = (f"CREATE VIEW v{n} AS SELECT '{text}' AS x" for n, text in enumerate(noise))
+        with cluster.connect() as connection, connection.transaction():
+            for sql in views:
+                connection.execute(sql)
+
+        def keepers() -> list[Node]:
+            return [worker for worker in cluster.workers if records(worker)]
+
+        wait_until(lambda: len(keepers()) >= 5, "the archives")
+        for worker in keepers()[1:]:
+            cluster.restart(worker, empty_disk=True)
+        await_workers(cluster, 7)
+        run(cluster, "CREATE VIEW last AS SELECT x FROM v23")
+        lose_catalog(cluster, backup)
+        assert run(cluster, RECOVER) == []
+        assert run(cluster, "SELECT x FROM last") == [(noise[23],)]
+
+
+def test_p16_a_standby_that_lagged_catches_up_under_running_coordinators(tmp_path):
+    with started(tmp_path, coordinators=2, catalog="postgres") as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n; CREATE TABLE u AS SELECT 1 AS n")
+        cluster.postgres.lag()
+        run(cluster, "INSERT INTO t VALUES (2); DROP TABLE u; CREATE VIEW u AS SELECT 3")
+
+        def refuses(node: Node) -> bool:
+            try:
+                with cluster.connect(node) as connection:
+                    assert connection.execute(NUMBERS).fetchall() == [(1,), (2,)]
+            except psycopg.Error as error:
+                return error.sqlstate == "55000"
+
+        assert not any(refuses(node) for node in cluster.coordinators)
+        cluster.postgres.fail_over()
+        for node in cluster.coordinators:
+            wait_until(lambda node=node: refuses(node), "a refusal")
+        await_workers(cluster, 2)
+        assert run(cluster, RECOVER) == []
+        for node in cluster.coordinators:
+            with cluster.connect(node) as connection:
+                assert connection.execute("SELECT sum(n), max(u) FROM t, u x(u)").fetchall() == [
+                    (3, 3)
+                ]

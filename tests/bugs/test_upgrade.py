@@ -25,7 +25,16 @@ from tests.bugs.test_recovery import RECOVER, back_up, lose_catalog, on_each_cat
 EARLIER = Path(__file__).with_name("made_by_2a11e0a.tar.gz")
 SCRIPTS = paths.ROOT / "crates" / "catalog" / "src" / "migrations"
 #: What the later migrations change, in their order.
-CHANGED = ["views", "disks", "stored_tables", "coordinators", "counters", "queries", "journals"]
+CHANGED = [
+    "views",
+    "disks",
+    "stored_tables",
+    "coordinators",
+    "counters",
+    "queries",
+    "users",
+    "journals",
+]
 MADE = [
     "CREATE USER root SUPERUSER PASSWORD 'root'",
     "CREATE USER ada PASSWORD 'ada'",
