@@ -13,3 +13,6 @@ commit after the client has read it would lose the writes of a client that never
 
 **Cost.** The first row of such a call comes only after its last has been computed. An answer larger than the user's
 `max_spool` fails the call, and nothing changes. Calls that write nothing still stream.
+
+**Second try.** An insert, a new view and a drop were each followed by a late error in a query, a `FETCH`, an `EXECUTE` and an
+`EXPLAIN ANALYZE`. Nothing was kept.

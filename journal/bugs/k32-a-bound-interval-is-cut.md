@@ -13,3 +13,5 @@ with a neighbour, which is exact. A written cast takes the lower neighbour. Any 
 **Cost.** Arithmetic on such a value, or storing it, now needs `CAST($1 AS interval)`.
 
 **Tried.** Refusing it everywhere, which was undone: `test_a_zone_over_flight_and_http` casts one and expects it cut.
+
+**Second try.** Of 20 comparisons none was wrong. Thirteen were refused with 0A000, among them `IN` and `IS DISTINCT FROM`.

@@ -11,3 +11,5 @@ are listed.
 **Tests.** `test_k34_…` in `tests/bugs/test_limits.py` and in `tests/bugs/test_drivers.py`.
 
 **Cost.** Browsing tables over Flight SQL takes a sandbox for a moment.
+
+**Second try.** A view with an odd name, one whose table is gone and one of the open transaction were all listed.

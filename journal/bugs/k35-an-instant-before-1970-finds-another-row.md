@@ -14,3 +14,6 @@ unit is left to Arrow.
 
 **Cost.** An instant that was read in microseconds no longer equals its row if that has nanoseconds, as was already so
 without a zone. The cast from nanoseconds is ours, and was not timed.
+
+**Second try.** Nine instants, around 1970 and near both ends of the range, found the right rows in seven forms of
+condition, with no zone and with two.

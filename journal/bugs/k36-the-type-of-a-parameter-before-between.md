@@ -10,3 +10,5 @@ date, and finds other rows.
 **Tests.** `test_k36_…` in `tests/bugs/test_second_tries.py`.
 
 **Cost.** None.
+
+**Second try.** `NOT BETWEEN` and bounds in the other order agreed with PostgreSQL. `BETWEEN SYMMETRIC` is a syntax error.

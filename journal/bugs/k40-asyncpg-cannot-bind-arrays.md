@@ -14,3 +14,5 @@ domain or a composite.
 **Cost.** A version of asyncpg that spells the query otherwise gets the old error.
 
 **Tried.** Dropping only the recursion, which left the parameter an array of integers.
+
+**Second try.** Arrays of 13 types came back as from PostgreSQL. One of two dimensions is refused, and so is asyncpg's `date.min`.

@@ -11,3 +11,5 @@ sees the call.
 refuses a `smallint`.
 
 **Cost.** None.
+
+**Second try.** `substring … FROM … FOR`, `overlay` and a NULL agreed with PostgreSQL. `substr` of a `bytea` gives 42883.

@@ -12,3 +12,5 @@ new file in a partition that it rules out does no harm.
 
 **Cost.** In such a transaction each query lists all files of its external tables, also of the partitions that it rules
 out. The files count from the first read of their table, not from the transaction's first query.
+
+**Second try.** A count, a new partition, a view, a rewritten CSV file, a cursor and a savepoint each gave 40001.

@@ -10,3 +10,5 @@ expression to the parser, and so was never bound.
 **Tests.** `test_k46_…` in `tests/bugs/test_parameters.py`.
 
 **Cost.** None.
+
+**Second try.** Negative, NULL and hostile offsets, and escapes that are empty, NULL, a quote or too long, agreed with PostgreSQL.

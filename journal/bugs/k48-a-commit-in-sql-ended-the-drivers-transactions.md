@@ -11,3 +11,5 @@ committed by itself.
 **Tests.** `test_k48_…` in `tests/bugs/test_drivers.py`.
 
 **Cost.** None.
+
+**Second try.** After ten ways to end the block in SQL, `rollback()` undid the next insert.

@@ -10,3 +10,5 @@ then.
 **Tests.** `test_k50_…` in `tests/bugs/test_drivers.py`.
 
 **Cost.** A client that sends another call before it has read the answer keeps the settings.
+
+**Second try.** The zone went back after an early and a late error, also with `set_config` and beside a write.

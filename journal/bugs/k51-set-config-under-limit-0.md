@@ -9,3 +9,5 @@
 **Tests.** `test_k51_…` in `tests/bugs/test_drivers.py`.
 
 **Cost.** None.
+
+**Second try.** `FETCH FIRST 0`, a computed limit and a branch of a `UNION` agreed with PostgreSQL.

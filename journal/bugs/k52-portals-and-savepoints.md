@@ -12,3 +12,5 @@ protocol which to release.
 **Tests.** `test_k52_…` in `tests/bugs/test_drivers.py`, and `tests/fuzz/sessions.py`.
 
 **Cost.** None.
+
+**Second try.** A portal of a released inner savepoint ended with the outer one, and an earlier portal went on, as in PostgreSQL.
