@@ -1,5 +1,6 @@
 """Tables on the workers' own disks: what the statements mean, while nothing fails."""
 
+import contextlib
 import datetime
 import decimal
 import threading
@@ -189,10 +190,22 @@ def test_stored_files_are_plain_parquet_on_two_disks(cluster, db):
     db.execute("CREATE TABLE t AS SELECT * FROM freight('scans', 0.3)")
     disks.wait_until_whole(cluster)
     assert all(disks.copies_on(worker) for worker in cluster.workers)
-    paths = [str(path) for worker in cluster.workers for path in disks.copies_on(worker)]
     total = "SELECT count(*), sum(depot_id) FROM"
     ((count, depots),) = rows(db, f"{total} t")
-    assert duckdb.sql(f"{total} read_parquet({paths})").fetchall() == [(2 * count, 2 * depots)]
+
+    def paths() -> list[str]:
+        return [str(path) for worker in cluster.workers for path in disks.copies_on(worker)]
+
+    def read_between_moves() -> list[tuple] | None:
+        """A file that moves to an emptier disk has a third copy for a moment."""
+        before = paths()
+        disks.wait_until_whole(cluster)
+        if before != paths():
+            return None
+        with contextlib.suppress(duckdb.IOException):
+            return duckdb.sql(f"{total} read_parquet({before})").fetchall()
+
+    assert wait_until(read_between_moves, "the files to rest") == [(2 * count, 2 * depots)]
 
 
 def test_files_are_skipped_by_their_bounds_and_no_row_with_them(db):
