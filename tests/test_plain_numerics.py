@@ -132,8 +132,10 @@ def test_a_struct_a_map_and_a_list_hold_it_as_a_number(engines):
     ours.execute("INSERT INTO nests VALUES (named_struct('a', 10.125), map(['k'], [10.125]))")
     rows = ours.execute("SELECT s, m FROM nests ORDER BY s.a DESC").fetchall()
     assert rows[0] == ("{a: 10.125}", "{k: 10.125}")
-    sql = "SELECT array_sort(array_agg(s.a)), array_has(array_agg(s.a), 1.500) FROM nests"
-    assert ours.execute(sql).fetchall() == [([Decimal("1.5"), Decimal("10.125")], True)]
+    sql = "SELECT array_sort(array_agg(s.a)), array_max(array_agg(s.a)) FROM nests"
+    assert ours.execute(sql).fetchall() == [
+        ([Decimal("1.5"), Decimal("10.125")], Decimal("10.125"))
+    ]
 
 
 def over_flight(cluster: Cluster, *statements: str) -> pa.Table:

@@ -11,3 +11,5 @@ ones would need over 10¹¹ of their largest values to carry, and still raise 22
 `test_o11_carries_pass_from_partial_sums_to_the_total`.
 
 **Cost.** Eight bytes a group, and one more column in such a sum's partial state.
+
+**Second try.** Averages, deviations and sliding sums of ±9e37 were as in PostgreSQL. A total of over 38 digits is 22003.

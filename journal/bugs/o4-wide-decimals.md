@@ -15,3 +15,5 @@ rounded to 20 decimals.
 
 **Second try.** Sums and averages of 50 digits, distinct and in sliding frames, agreed with PostgreSQL. An
 average of `numeric(38,2)` near 10³⁰ is 22003.
+
+**Second try.** Sums, averages and variances of stored `numeric(76, 0)` and `numeric(50, 20)` columns were as in PostgreSQL.

@@ -12,3 +12,5 @@
 
 **Second try.** Reordered columns with `DEFAULT`, floats, dates, arrays and `jsonb` in one column, and `VALUES` with
 `ORDER BY` and `LIMIT`, were stored as in PostgreSQL.
+
+**Second try.** Floats, quotients, long constants and quoted numbers were mixed in the rows of `numeric`, `bigint`, `integer` and `text` columns. All were stored as in PostgreSQL.

@@ -14,3 +14,5 @@ query, which can also call `current_user`.
 **Second try.** Defaults with quotes, signs and `^` held under `VALUES`, `DEFAULT` and `INSERT … SELECT`. `COPY t (id)
 FROM` a CSV or Parquet file fills in a `DEFAULT current_user` column, which was thought to fail. Without the list of
 columns, one that the Parquet file lacks is 42703, also if its default is a constant.
+
+**Second try.** Defaults of `1/3.0`, `-1e-30`, `1e40` and `2*3^2` in columns of numbers, left out and as `DEFAULT`, were as in PostgreSQL.

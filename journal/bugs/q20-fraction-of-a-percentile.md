@@ -9,3 +9,5 @@ NULL, and one outside 0 to 1 is 22003.
 
 **Tests.** `test_q20_percentile_disc_of_a_null_fraction_is_null` and
 `test_q20_percentile_disc_refuses_a_fraction_beyond_one`.
+
+**Second try.** Fractions just beyond 0 and 1, NaN, quotients and arrays with a NULL were as in PostgreSQL. `percentile_cont` refuses a fraction that is a key of the group.

@@ -10,3 +10,5 @@ a float it is a double. Arithmetic with exact numbers is 22003, and so is any ot
 **Test.** `test_q33_…` in `tests/bugs/test_sql.py`, and `test_s18_…` in `test_storage.py`.
 
 **Cost.** `1e40 * 2` is 22003 now. A bare `1e40` is still a double, also through a column.
+
+These refusals ended with [q54](q54-a-long-constant-through-a-column.md): such a constant is now a plain `numeric`.

@@ -19,3 +19,5 @@ and print 7.50 as 7.5.
 
 **Second try.** Quotients, averages and floats went into plain and computed columns. Only the refusal of more decimals
 differed (q50).
+
+The refusals ended with [q50](q50-a-computed-column-refuses-more-decimals.md), which also mended arrays, structs and maps. A negative scale inside an array failed while it was written, and is now refused as unsupported.
