@@ -222,7 +222,6 @@ def test_p31_a_coordinator_is_not_cut_off_by_the_word_of_a_dead_one(tmp_path):
 
 
 @pytest.mark.long
-@known_issue("the shell says 40001, and not 57P03, if the database was down for 45 s", strict=False)
 def test_p32_the_shell_names_a_long_outage_of_the_database_by_its_sqlstate(tmp_path):
     """All rows are ready when the database goes, so only the query's end is left to record."""
     ready = "SELECT 1 FROM system.queries WHERE rows_streamed = 2000000 AND finished_at IS NULL"

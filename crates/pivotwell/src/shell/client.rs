@@ -60,6 +60,8 @@ struct Journey {
     served_since: Option<Instant>,
     result: Option<ResultId>,
     rows: u64,
+    /// The error on which it last left a coordinator that had been serving it.
+    left_on: Option<Error>,
 }
 
 enum Trouble {
@@ -271,9 +273,17 @@ impl Journey {
             ];
             is_resumed && self.result.is_some() && state.is_some_and(|it| lost.contains(&it))
         };
+        // Asked again, a coordinator repeats the words of a query's error, but not that it may pass.
+        let as_first_told = |error: anyhow::Error| {
+            let again = error.downcast_ref::<Error>();
+            let first =
+                self.left_on.clone().filter(|it| again.is_some_and(|e| e.message == it.message));
+            first.map_or(error, Into::into)
+        };
         match trouble {
             // It went with its coordinator, and no other can go on with it.
             Trouble::Final(error) if is_lost(&error) => {
+                let error = as_first_told(error);
                 self.result = None;
                 if may_repeat { Ok(error) } else { Err(error) }
             }
@@ -282,7 +292,12 @@ impl Journey {
                 let message = "the connection broke, and the statement may have taken effect";
                 Err(if cause.is::<Error>() { cause } else { broken(message, &cause) })
             }
-            Trouble::Passing(cause) | Trouble::Absent(cause) => Ok(cause),
+            Trouble::Passing(cause) | Trouble::Absent(cause) => {
+                if !is_resumed {
+                    self.left_on = cause.downcast_ref().cloned();
+                }
+                Ok(cause)
+            }
         }
     }
 }
