@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.fuzz import bounds, conditions, parameters, sessions, statements
+from tests.fuzz import bounds, conditions, parameters, sessions, statements, windows
 from tests.fuzz.expressions.run import servers
 from tests.fuzz.rounds import FIRST_VOLATILE_SEED, play
 
@@ -53,3 +53,7 @@ def test_conversations_agree_with_postgres(both):
 def test_parameters_agree_with_postgres(both):
     compared, found = parameters.fuzz(both, 1, r"^(lag|substr\(|round|make_|array_app)| (\*|IN) ")
     assert compared.total() > 400 and not found
+
+
+def test_random_windows_on_the_smallest_worker(tmp_path):
+    assert windows.fuzz(tmp_path, range(1, 13)) == []

@@ -88,6 +88,15 @@ def test_a4_a_partition_that_spills_has_the_same_frames(servers, call, units):
     agree(servers, "bigint", [f"{call} OVER (ORDER BY {units} {it})" for it in frames(["3"])])
 
 
+@pytest.mark.parametrize("key", KEYS)
+def test_o14_a_range_that_ends_before_it_starts_has_the_peers_of_a_null(servers, key):
+    less, more = KEYS[key][1:]
+    inverted = [f"{more} FOLLOWING AND {less} FOLLOWING", f"{less} PRECEDING AND {more} PRECEDING"]
+    calls = ["count(*)", "sum(v) FILTER (WHERE v > 2)", "first_value(k IS NULL)"]
+    pairs = itertools.product(calls, inverted)
+    agree(servers, key, [f"{call} OVER (ORDER BY k RANGE BETWEEN {it})" for call, it in pairs])
+
+
 def test_a4_a_partition_that_spills_has_the_same_ranks(servers):
     calls = ["percent_rank()", "cume_dist()", "rank()", "dense_rank()", "max(v)"]
     agree(servers, "float8", [f"{call} OVER (ORDER BY k)" for call in calls])

@@ -125,8 +125,8 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     Ok(typed)
 }
 
-/// A frame that ends before it starts has no rows. DataFusion refuses it, so it becomes one of a single
-/// row, which is left out.
+/// A frame that ends before it starts has no rows, but for the peers of a `RANGE` key that no offset
+/// moves. DataFusion refuses it, so it becomes the current row or its peers, and all others are left out.
 fn empty_frame(call: &mut WindowFunction, schema: &DFSchema) -> Result<()> {
     use WindowFrameBound::{CurrentRow, Following, Preceding};
     let frame = &mut call.params.window_frame;
@@ -135,17 +135,31 @@ fn empty_frame(call: &mut WindowFunction, schema: &DFSchema) -> Result<()> {
             if !less.is_null() && less < more => {}
         _ => return Ok(()),
     }
-    *frame = WindowFrame::new_bounds(WindowFrameUnits::Rows, CurrentRow, CurrentRow);
+    let (units, is_kept) = match (frame.units, &call.params.order_by[..]) {
+        (WindowFrameUnits::Range, [key]) => (frame.units, is_immovable(&key.expr, schema)?),
+        _ => (WindowFrameUnits::Rows, lit(false)),
+    };
+    *frame = WindowFrame::new_bounds(units, CurrentRow, CurrentRow);
     match (&call.fun, call.fun.name(), &mut call.params.args[..]) {
         (_, "first_value" | "last_value" | "nth_value", [value, ..]) => {
-            *value = lit(ScalarValue::try_from(value.get_type(schema)?)?);
+            *value = datafusion::logical_expr::when(is_kept, value.clone()).end()?;
         }
         (WindowFunctionDefinition::AggregateUDF(_), ..) => {
-            call.params.filter = Some(lit(false).into())
+            let written = call.params.filter.take().map(|filter| *filter);
+            call.params.filter = Some(written.into_iter().fold(is_kept, Expr::and).into())
         }
         _ => {}
     }
     Ok(())
+}
+
+/// Whether `key` is NULL, infinite or not a number.
+fn is_immovable(key: &Expr, schema: &DFSchema) -> Result<Expr> {
+    let (kind, is_null) = (key.get_type(schema)?, key.clone().is_null());
+    Ok(match kind.is_floating() {
+        true => is_null.or((key.clone() - key.clone()).not_eq(lit(ScalarValue::new_zero(&kind)?))),
+        false => is_null,
+    })
 }
 
 /// Of two maps neither is the lesser, and so it is for whatever holds one.

@@ -1,0 +1,11 @@
+# o14: a `RANGE` that ends before it starts was empty for a NULL key too
+
+**Showed.** `count(*) OVER (ORDER BY k RANGE BETWEEN 5 FOLLOWING AND 2 FOLLOWING)` was 0 where `k` is NULL. PostgreSQL
+counts all the NULLs. `tests.fuzz.windows` found it with seeds 28 and 123.
+
+**Cause.** Such a frame was taken to have no rows. But no offset moves a NULL, an infinity or a NaN, so both of its edges
+stay at that key's peers.
+
+**Fix.** Under `RANGE` the frame becomes the row's peers, which count only if the key is one of those.
+
+**Test.** `test_o14_…` in `tests/bugs/test_frames.py`. **Cost.** None.
