@@ -4,6 +4,7 @@ mod shapes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use pivotwell_planner::Planner;
 use pivotwell_protocol::{
     Adaptation, Counts, JoinId, Piece, PivotKind, PlanVersion, Result, Rows, Size, SqlState, Task,
     Totals,
@@ -61,6 +62,7 @@ pub struct Witness {
     rows_handled: u64,
     /// By epoch. A new owner may give the ids of stages that were never saved to other ones.
     shapes: BTreeMap<u32, Shapes>,
+    first_shapes: Shapes,
     logged: Logged,
 }
 
@@ -76,7 +78,7 @@ fn subject(reason: &str) -> String {
 }
 
 impl Witness {
-    pub fn new(case: Case) -> Self {
+    pub fn new(case: Case, planner: Planner) -> Self {
         let mut owed = BTreeMap::new();
         case.answer.iter().for_each(|row| *owed.entry(row.clone()).or_default() += 1);
         Self {
@@ -98,6 +100,7 @@ impl Witness {
             reorders: 0,
             rows_handled: 0,
             shapes: BTreeMap::new(),
+            first_shapes: Shapes::new(planner),
             logged: Logged::default(),
         }
     }
@@ -209,7 +212,8 @@ impl Witness {
     /// does not account for.
     pub fn dispatch(&mut self, task: &Task, epoch: u32) -> Verdict {
         if self.case.settings.adaptive {
-            self.shapes.entry(epoch).or_default().dispatch(task, self.logged)?;
+            let shapes = self.shapes.entry(epoch).or_insert_with(|| self.first_shapes.clone());
+            shapes.dispatch(task, self.logged)?;
         }
         let limit = self.case.settings.broadcast_limit;
         let mut broadcasts = task.fragment.joins().filter(|join| join.build.broadcast.is_some());

@@ -1,14 +1,15 @@
-//! Tells from the tasks alone when a plan has changed, so that a pivot cannot hide by having no version.
+//! Tells from the tasks when a plan has changed, so that a pivot cannot hide by having no version.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use pivotwell_planner::{Planner, Versions};
 use pivotwell_protocol::{
     Adaptation, ExchangeId, JoinId, Piece, PivotKind, StageId, Strategy, Task,
 };
 
 use super::{Verdict, require};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Shapes {
     stages: BTreeSet<StageId>,
     /// The joins that the rows of each exchange have passed through.
@@ -32,27 +33,48 @@ impl Logged {
 }
 
 /// How something was in the latest stage that showed it, and how often it has changed.
+#[derive(Clone)]
 struct Latest<T> {
-    stage: StageId,
+    /// `None` for plan version 1.
+    stage: Option<StageId>,
     value: T,
     changes: usize,
 }
 
 impl<T: PartialEq> Latest<T> {
-    fn first(stage: StageId, value: T) -> Self {
+    fn first(stage: Option<StageId>, value: T) -> Self {
         Self { stage, value, changes: 0 }
     }
 
     fn note(&mut self, stage: StageId, value: T) -> usize {
-        if stage > self.stage {
+        if Some(stage) > self.stage {
             self.changes += usize::from(value != self.value);
-            (self.stage, self.value) = (stage, value);
+            (self.stage, self.value) = (Some(stage), value);
         }
         self.changes
     }
 }
 
 impl Shapes {
+    /// It begins with the order of plan version 1, as a user would be shown it.
+    pub fn new(planner: Planner) -> Self {
+        let (mut versions, mut shapes) = (Versions::default(), Self::default());
+        versions.observe(&planner, &[]);
+        let nodes = versions.graphs(&planner).swap_remove(0).nodes;
+        for (last, node) in nodes.iter().filter_map(|node| Some((node.join?, node))) {
+            let mut below = node.inputs.clone();
+            while let Some(id) = below.pop() {
+                let Some(input) = nodes.iter().find(|it| it.id == id) else { continue };
+                below.extend(input.inputs.iter().cloned());
+                if let Some(first) = input.join {
+                    let pair = (first.min(last), first.max(last));
+                    shapes.orders.insert(pair, Latest::first(None, first));
+                }
+            }
+        }
+        shapes
+    }
+
     /// Fails if the plan has changed more often than the log says.
     pub fn dispatch(&mut self, task: &Task, logged: Logged) -> Verdict {
         let (stage, is_new) = (task.stage, self.stages.insert(task.stage));
@@ -85,12 +107,12 @@ impl Shapes {
     ) -> Verdict {
         for &first in earlier.iter().filter(|&&first| first != join) {
             let pair = (first.min(join), first.max(join));
-            let order = self.orders.entry(pair).or_insert(Latest::first(stage, first));
+            let order = self.orders.entry(pair).or_insert(Latest::first(Some(stage), first));
             require(order.note(stage, first) <= logged.reorders, || {
                 format!("{first} and {join} changed places with no row in the log")
             })?;
         }
-        let latest = self.strategies.entry(join).or_insert(Latest::first(stage, strategy));
+        let latest = self.strategies.entry(join).or_insert(Latest::first(Some(stage), strategy));
         require(latest.note(stage, strategy) <= logged.pivots, || {
             format!("{join} became a {strategy} with no row in the log")
         })

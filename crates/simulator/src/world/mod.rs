@@ -205,10 +205,10 @@ impl World {
             let (user, program, lasting) =
                 (format!("user {}", query.0 % 2), Default::default(), world.lasting);
             world.accounts.push(Account::new((*planner).clone(), user.clone()));
+            world.witnesses.push(Witness::new(case, (*planner).clone()));
             let event = Event::Submitted { query, user, planner, program, lasting };
             world.at(arrival, Happening::ToScheduler { at: 0, event });
             world.coordinators[0].tenures.insert(query, 0);
-            world.witnesses.push(Witness::new(case));
         }
         world
     }
