@@ -17,3 +17,5 @@ of bounds against PostgreSQL.
 
 **Second try.** Twelve types of key were held against PostgreSQL, in memory and spilled. One differed: an offset of months does
 not keep the order of keys at a month's end, so reading the tape backwards gave other frames. Such a frame is no longer reversed.
+
+**Another try.** `tests.fuzz.windows` draws frames at random. It found o14, which does not depend on spilling.

@@ -10,3 +10,5 @@ asks only disks that serve. Full disks are no longer counted against either.
 **Tests.** `test_m1_…`.
 
 **Cost.** As for p3.
+
+**Second try.** A write outlived a paused zone of 18 workers, in 6 s. With that zone full instead, two writes succeeded at once.

@@ -11,3 +11,5 @@ spill.
 **Tests.** `test_m2_…`.
 
 **Cost.** A failure that every worker would have is tried on each before it ends the query.
+
+**Second try.** A write outlived a paused zone of 18 workers, in 6 s. With that zone full instead, two writes succeeded at once.

@@ -16,3 +16,5 @@ limits.
 
 **Cost.** A read of a file whose holders are dead fails after 45 s, not 10 or 20, and keeps its place among the running
 queries meanwhile.
+
+**Second try.** The only holders were paused for 30 s under a query, an insert, `ANALYZE`, an export and a write that needed them all. None failed.

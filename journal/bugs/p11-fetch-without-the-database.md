@@ -9,3 +9,5 @@
 **Tests.** `test_p11_…`.
 
 **Cost.** None.
+
+**Second try.** `MOVE`, a prepared `FETCH`, and a `FETCH` followed by `CLOSE` and `COMMIT` all waited out 18 s without the database.

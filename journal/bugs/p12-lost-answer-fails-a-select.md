@@ -10,3 +10,6 @@ lost. After four tries the error is 57P03, and never 08007.
 **Tests.** `test_p12_…`.
 
 **Cost.** A lost answer can skip a thousand ids.
+
+**Second try.** One commit lost its answer under each of twelve kinds of statement, from `SELECT` to `CREATE USER`. All succeeded, and
+no row was there twice.

@@ -11,3 +11,6 @@ there the write is confirmed, and if not it is made again. 08007 is left for a d
 **Tests.** `test_p15_…`.
 
 **Cost.** None without a fault. With the database down, a write in doubt gets its error some seconds later.
+
+**Second try.** One commit lost its answer under each of twelve kinds of statement, from `SELECT` to `CREATE USER`. All succeeded, and
+no row was there twice.

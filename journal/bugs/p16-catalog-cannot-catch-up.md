@@ -25,3 +25,6 @@ are read from the catalog, from wherever a disk's archive ends, have neither fau
 
 Catching up unasked was rejected. No node can tell a lost catalog from one that is mislaid or still in use, and two
 catalogs that were both believed would each delete the other's files.
+
+**Second try.** Eight runs on 2 to 7 workers and both catalogs had two writers, while workers were killed, emptied and paused and coordinators
+restarted. The catalog was then lost, twice a run, in some with a paused or lost worker. `RECOVER CATALOG` gave back every confirmed row and view.

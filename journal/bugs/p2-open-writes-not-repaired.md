@@ -17,3 +17,6 @@ row in the history, as one that checks keys does.
 
 **Second try.** An open transaction's files outlived both of their first disks, emptied in turn
 (`test_an_open_transaction_outlives_every_disk_that_first_had_its_files`).
+
+**Another try.** Inserts, a `CREATE TABLE AS`, exports, an open transaction and a write that checks keys were held together while one of three
+workers was emptied, and while all were in turn. All the writes succeeded, with the right counts.

@@ -11,3 +11,6 @@ make, and the coordinator has the rest made before the commit.
 **Tests.** `test_p3_…` and `test_s21_…`.
 
 **Cost.** The protocol changed: the disks travel with each task that writes, and not once with the program.
+
+**Second try.** Inserts, a `CREATE TABLE AS`, exports, an open transaction and a write that checks keys were held together while one of three
+workers was emptied, and while all were in turn. All the writes succeeded, with the right counts.

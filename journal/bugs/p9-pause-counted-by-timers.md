@@ -11,3 +11,6 @@ for a worker and for a file.
 **Tests.** `test_p9_…`.
 
 **Cost.** A waiting timer wakes four times a second.
+
+**Second try.** The only coordinator, all workers, and all nodes were each paused for 30 s under writes, exports, a join and a cursor in a
+transaction. None failed.

@@ -14,3 +14,5 @@ been copied by the other.
 **Second try.** A sort by `random()`, with SIGTERM for one fault in four: some twenty runs of each on 2 and 64
 workers, under chaos, false statistics and one kill or SIGTERM a run, with a client that read at once. No wrong
 answer and no error.
+
+**Another try.** An idle cursor over `ORDER BY random()` outlived all three workers, killed in turn 5 s apart.
