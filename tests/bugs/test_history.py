@@ -2,7 +2,9 @@
 
 import concurrent.futures
 import contextlib
+import os
 import re
+import socket
 import time
 
 import psycopg
@@ -10,7 +12,7 @@ import pytest
 
 from harness import disks, flight
 from harness.client import Client
-from harness.cluster import Cluster, wait_until
+from harness.cluster import wait_until
 from tests.bugs.test_files import write
 from tests.bugs.test_promises import stage
 from tests.bugs.test_storage import run, small_cluster
@@ -19,24 +21,24 @@ from tests.bugs.test_storage import run, small_cluster
 PRINTS_LONG = "SELECT repeat(n::text, 6000000)::bytea FROM generate_series(1, 2) g(n)"
 
 
-def state_of(cluster: Cluster, sql: str) -> str:
-    """Waits until the query that contains `sql` has ended."""
-    ended = f"""SELECT state FROM system.queries
-        WHERE strpos(sql, $${sql}$$) > 0 AND finished_at IS NOT NULL"""
-    return wait_until(lambda: run(cluster, ended), "its end")[0][0]
-
-
 def test_p19_a_query_whose_last_rows_were_never_sent_has_not_finished(tmp_path):
     computed = "SELECT 1 FROM system.queries WHERE rows_streamed = 2"
+    ended = """SELECT state FROM system.queries
+        WHERE application_name = 'reader' AND finished_at IS NOT NULL"""
     with small_cluster(tmp_path) as cluster:
-        with contextlib.closing(cluster.connect()) as connection:
+        with contextlib.closing(cluster.connect(application_name="reader")) as connection:
+            # The first row could otherwise make the kernel widen this buffer until the second fits.
+            with socket.socket(fileno=os.dup(connection.fileno())) as same:
+                same.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 18)
             connection.execute(f"BEGIN; DECLARE c CURSOR FOR {PRINTS_LONG}; FETCH 1 FROM c")
             wait_until(lambda: run(cluster, computed), "its rows")
             connection.pgconn.send_query(b"FETCH ALL FROM c")
             with contextlib.suppress(TimeoutError):
-                finished = "SELECT 1 FROM system.queries WHERE state = 'finished'"
-                wait_until(lambda: run(cluster, finished), "a false end", 1)
-        assert state_of(cluster, PRINTS_LONG) != "finished"
+                wait_until(lambda: run(cluster, ended), "a false end", 1)
+        assert wait_until(lambda: run(cluster, ended), "its end") in (
+            [("failed",)],
+            [("cancelled",)],
+        )
 
 
 def test_p19_a_flight_query_finishes_only_once_its_rows_are_fetched(tmp_path):
