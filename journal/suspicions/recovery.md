@@ -15,3 +15,13 @@
 | A relay is never retired. | True, and fixed: [r10](../bugs/r10-relays-run-for-nobody.md). |
 | No node raises its limit on open files. | See [stability](stability.md). |
 | Healthy holders are called slow on an overloaded machine, so outputs are made again with no kill. | It costs time only, now that r1 is fixed. Whether it happens on separate machines was not tried. |
+
+## The simulator's judges, read again
+
+The changes since `2a11e0a` were read by somebody who had not made them.
+
+- `rows.rs` is as strict. Every volatile expression of the older queries reads no column, and so is still drawn anew.
+- The check against thrash counts paid pivots apart from free ones, as the design does. It allows more than 27 in all only
+  if work has paid for them, and fewer free ones than before to a join with few changes. It still fails on a16's seed.
+- It tells two swaps apart by what was counted, and forgets a join's past when the query starts over. Both are right.
+- It had come to excuse a 40001 after two strikes in any query with hazards. Now that takes a limit, an order or a volatile call.
