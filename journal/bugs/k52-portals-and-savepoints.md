@@ -9,6 +9,9 @@ a text of several statements, which is a transaction.
 **Fix.** Savepoints are numbered, and a portal knows the last before its `Bind`. `ROLLBACK TO` and `CLOSE` tell the
 protocol which to release.
 
+A cursor that had taken the name of an older one outlived a rollback too, as the fuzzer of conversations found later.
+Cursors are now known by number.
+
 **Tests.** `test_k52_…` in `tests/bugs/test_drivers.py`, and `tests/fuzz/sessions.py`.
 
 **Cost.** None.

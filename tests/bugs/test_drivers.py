@@ -248,6 +248,15 @@ def test_k52_a_rollback_to_a_savepoint_ends_the_portals_made_after_it(cluster, d
     with_asyncpg(cluster, work)
 
 
+@pytest.mark.parametrize("undo", ["ROLLBACK", "ROLLBACK TO s"])
+def test_k52_a_rollback_ends_a_cursor_that_has_taken_an_older_ones_name(db, undo):
+    declare = "DECLARE c CURSOR WITH HOLD FOR SELECT a FROM t"
+    db.execute(declare)
+    db.execute(f"BEGIN; SAVEPOINT s; CLOSE c; INSERT INTO t VALUES (2); {declare}; {undo}")
+    with pytest.raises(psycopg.errors.InvalidCursorName):
+        db.execute("FETCH ALL c")
+
+
 def test_k52_a_cursor_needs_no_block_within_one_text(db):
     found = db.execute("DECLARE c CURSOR FOR SELECT a FROM t; FETCH c; CLOSE ALL")
     assert found.nextset() and found.fetchall() == [(1,)]

@@ -95,6 +95,7 @@ pub struct Session {
     /// What the client has lost with its last session, until it has been told.
     loss: Option<Error>,
     cursors: HashMap<String, Cursor>,
+    cursors_declared: u64,
     /// The portal that the statement at hand reads as a cursor.
     lent: Option<(String, Answer)>,
     /// Its client follows a query to another coordinator.
@@ -166,6 +167,7 @@ impl Session {
             commit_is_in_doubt: false,
             loss: None,
             cursors,
+            cursors_declared: 0,
             lent: None,
             resumable,
             prepared,
@@ -351,7 +353,9 @@ impl Session {
                 let _charge = self.charge_cursor(name.len())?;
                 let mut answer = self.query(statement, &statement.text, parameters).await?;
                 answer.tie_to(self.origin());
-                self.cursors.insert(name, Cursor { answer, outlives_transaction: hold, _charge });
+                self.cursors_declared += 1;
+                let (number, outlives_transaction) = (self.cursors_declared, hold);
+                self.cursors.insert(name, Cursor { answer, number, outlives_transaction, _charge });
                 "DECLARE CURSOR"
             }
             Command::Close(name) => {

@@ -8,6 +8,8 @@ use super::{Answer, Charge, Session};
 
 pub struct Cursor {
     pub answer: Answer,
+    /// Among those of its session, from 1. Its name may have been another's.
+    pub number: u64,
     pub outlives_transaction: bool,
     pub _charge: Charge,
 }
@@ -28,7 +30,7 @@ impl Session {
 
     /// Stops the queries of all cursors.
     pub async fn close(&mut self) {
-        self.close_cursors(|_, _| true).await;
+        self.close_cursors(|_| true).await;
     }
 
     pub(super) fn check_declare(&self, name: &str, hold: bool) -> Result<()> {
@@ -60,8 +62,8 @@ impl Session {
         Ok(())
     }
 
-    pub(super) async fn close_cursors(&mut self, which: impl Fn(&String, &Cursor) -> bool) {
-        let closing: Vec<_> = self.cursors.extract_if(|name, cursor| which(name, cursor)).collect();
+    pub(super) async fn close_cursors(&mut self, which: impl Fn(&Cursor) -> bool) {
+        let closing: Vec<_> = self.cursors.extract_if(|_, cursor| which(cursor)).collect();
         for (_, cursor) in closing {
             cursor.answer.close().await;
         }

@@ -28,7 +28,7 @@ pub use self::snapshot::{Snapshot, check_views};
 use super::pg_catalog::Assignment;
 use super::statement::Command;
 use super::variables::Variables;
-use super::{Answer, Charge, Outcome, Release, Session, Statement};
+use super::{Answer, Charge, Cursor, Outcome, Release, Session, Statement};
 use crate::storage::Write;
 
 /// Bounds what a session holds.
@@ -78,7 +78,8 @@ enum Kind {
 struct Mark {
     variables: Variables,
     on_commit: Variables,
-    cursors: Vec<String>,
+    /// How many the session had declared.
+    cursors: u64,
     edits: usize,
     writes: usize,
 }
@@ -555,8 +556,8 @@ impl Session {
         let Some(Transaction { on_commit, start, .. }) = self.transaction.take() else { return };
         self.variables = if committed { on_commit } else { start.variables }.within(None);
         self.note_state();
-        let stays = |name: &String| committed || start.cursors.contains(name);
-        self.close_cursors(|name, cursor| !(cursor.outlives_transaction && stays(name))).await;
+        let stays = |it: &Cursor| committed || it.number <= start.cursors;
+        self.close_cursors(|it| !(it.outlives_transaction && stays(it))).await;
     }
 
     fn mark(&self) -> Mark {
@@ -564,7 +565,7 @@ impl Session {
         Mark {
             variables: self.variables.clone(),
             on_commit: transaction.map_or(&self.variables, |it| &it.on_commit).clone(),
-            cursors: self.cursors.keys().cloned().collect(),
+            cursors: self.cursors_declared,
             edits: self.tables().catalog().savepoint(),
             writes: transaction.map_or(0, |it| it.writes.len()),
         }
@@ -578,8 +579,8 @@ impl Session {
 
     fn save(&mut self, name: String) -> Result<()> {
         let values = self.variables.all().map(|(_, value)| 2 * value.len());
-        let names = self.cursors.keys().chain([&name]).map(String::len);
-        let (_charge, mark) = (self.charge_prepared(values.chain(names).sum())?, self.mark());
+        let (_charge, mark) =
+            (self.charge_prepared(values.chain([name.len()]).sum())?, self.mark());
         self.savepoints_made += 1;
         let number = self.savepoints_made;
         let transaction = self.block_for("SAVEPOINT")?;
@@ -602,7 +603,7 @@ impl Session {
         transaction.failed.store(false, Relaxed);
         transaction.on_commit = mark.on_commit;
         self.variables = mark.variables;
-        self.close_cursors(|name, _| !mark.cursors.contains(name)).await;
+        self.close_cursors(|it| it.number > mark.cursors).await;
         Ok(number)
     }
 
