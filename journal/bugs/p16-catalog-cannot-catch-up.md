@@ -28,3 +28,8 @@ catalogs that were both believed would each delete the other's files.
 
 **Second try.** Eight runs on 2 to 7 workers and both catalogs had two writers, while workers were killed, emptied and paused and coordinators
 restarted. The catalog was then lost, twice a run, in some with a paused or lost worker. `RECOVER CATALOG` gave back every confirmed row and view.
+
+**Second try.** On both catalogs, with two coordinators: tables that swapped names in a transaction, a rollback, a
+transaction left open, a view of 300 kB and a second backup all came back right. So did every row after one archive was
+damaged or its disk emptied, and after a kill just behind the recovery. With the last record damaged on all disks, the
+catalog stayed refused.

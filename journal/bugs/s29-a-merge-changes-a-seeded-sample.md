@@ -15,3 +15,6 @@ for each stored file. A seed takes other rows of a stored table than it did befo
 
 **Tried.** Only thought through: a hash of the row's values would take equal rows together, and a hidden column would
 have to be read before any other.
+
+**Second try.** Both kinds of sample kept their rows through 40 more inserts at two coordinators, after a transaction of
+21 inserts that overlapped another's, on both catalogs.

@@ -11,3 +11,5 @@ loss. It also gave a user's own SQLite file the catalog's tables, and replaced a
 **Test.** `test_s31_…` in `tests/bugs/test_catalog.py`.
 
 **Cost.** A backup that is too damaged to name its cluster must be deleted by hand.
+
+**Second try.** A link to the live catalog, its log, a restored catalog and a file of text were all refused as targets.
