@@ -11,6 +11,7 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.postgres import Postgres
+from tests.bugs import known_issue
 
 TABLE = """
 CREATE TABLE r (id INT, small SMALLINT, big BIGINT, kg REAL, km FLOAT8, price NUMERIC(10, 2),
@@ -67,6 +68,7 @@ PLACES = [
 ]
 #: The same for places that the planner cannot look into while they hold a placeholder.
 CLOSED_PLACES = [
+    ("SELECT id FROM r GROUP BY id HAVING avg(id) * $1 > 2", "1.5"),
     ("SELECT (avg(id) * $1)::numeric(5, 1) AS n FROM r", "1.5"),
     (
         "SELECT lag(id, $1) OVER w, nth_value(id, $2) OVER w FROM r WINDOW w AS (ORDER BY id)",
@@ -187,6 +189,19 @@ def test_k54_a_cast_types_a_parameter_in_a_query_of_what_we_never_have(both):
         connection.pgconn.prepare(b"", sql)
         described = connection.pgconn.describe_prepared(b"")
         assert [described.param_type(at) for at in range(2)] == [23, 16]
+
+
+@known_issue("a parameter of no stated type is refused in `array_cat` and after `+`", strict=False)
+@pytest.mark.parametrize(
+    "case", [("SELECT array_cat($1, tags) FROM r", "{z}"), ("SELECT +$1", "1.5")], ids=repr
+)
+def test_k56_a_parameter_has_its_type_in_the_rarest_places(both, case):
+    check_place(both, case)
+
+
+@known_issue("an array of several dimensions cannot be bound as a parameter", strict=False)
+def test_k57_an_array_of_two_dimensions_can_be_bound(both):
+    assert both[0].execute("SELECT cardinality(%s)", [[[1, 2], [3, 4]]]).fetchall() == [(4,)]
 
 
 def check_place(both, case: tuple[str, ...]) -> None:
