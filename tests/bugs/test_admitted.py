@@ -6,6 +6,7 @@ import os
 import signal
 import statistics
 import subprocess
+import sys
 import time
 import urllib.parse
 
@@ -13,7 +14,7 @@ import psycopg
 import pyarrow
 import pytest
 
-from harness import datasets, flight
+from harness import datasets, flight, paths
 from harness.cluster import Cluster, wait_until
 from harness.database import Database
 from harness.preload import preloading
@@ -260,3 +261,14 @@ def test_p35_a_coordinator_that_stops_does_not_blame_its_catalog(tmp_path):
             assert [it for it in refusals if "58030" in it] == []
             cluster.restart(cluster.coordinator)
             wait_until(cluster.active_workers, "the coordinator")
+
+
+@pytest.mark.long
+@pytest.mark.timeout(1500)
+@known_issue("240 workers on a few cores stay busy with their links after a cut", strict=False)
+def test_m8_a_crowd_of_workers_calms_down_after_a_cut(tmp_path):
+    """It needs 30 GiB, and shows only where the workers are short of processor time."""
+    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:8]))
+    command = ["taskset", "-c", cores, sys.executable, "-m", "tests.promises", "--seed", "5120"]
+    command += ["--scenario", "crowd", "--workers", "240", "--folder", tmp_path / "record"]
+    subprocess.run(command, cwd=paths.ROOT, check=True)
