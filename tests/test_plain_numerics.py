@@ -195,3 +195,14 @@ def test_an_export_is_loaded_again(engines, tmp_path, kind, rows):
         loaded
         == ours.execute(f"SELECT v, ARRAY[v] FROM amounts WHERE {rows} ORDER BY v").fetchall()
     )
+
+
+@known_issue("a sum or a product of numeric(p, s) with over 38 digits is an error")
+def test_q86_a_product_can_have_over_38_digits(engines):
+    assert_same(engines, "SELECT big::numeric * big * big FROM amounts")
+
+
+@known_issue("the text of a numeric(38, 20) or of sum(DISTINCT …) lacks trailing zeros")
+@pytest.mark.parametrize("value", ["min(price)::numeric(38, 20)", "sum(DISTINCT v)"])
+def test_q87_every_text_has_its_zeros(engines, value):
+    assert_same(engines, f"SELECT ({value})::text FROM amounts WHERE id = 2")
