@@ -16,12 +16,15 @@ The first test ran `ACCEPT CATALOG` and expected the later row. The tests of s5 
 the rows of the backup, which is how a wrong update is undone. So catching up has a statement of its own.
 
 **Cost.** A commit reads its changes back, and waits for two more syncs on up to three disks. Up to five disks hold the
-catalog's manifests again, at most twice over. Workers have new requests and files, `tables/catalog-*.record`. A backup from
+catalog's manifests again, at most twice over. Workers have new requests, and the file `.pivotwell-archive`. A backup from
 before this change lacks the key. The history of queries and the samples of `ANALYZE` are not archived.
 
 **Tried.** The first design sent each commit's edits to all disks, to be replayed. A coordinator that died between a
 commit and its telling would have broken that chain for good, and it would have grown until the next backup. Records that
 are read from the catalog, from wherever a disk's archive ends, have neither fault.
+
+Each record was first a file in `tables`. The checker rightly took those for leftovers, so the archive is now one file.
+The runs of `tests.checker.writes.upkeep` in `tests/README.md` came before that change.
 
 Catching up unasked was rejected. No node can tell a lost catalog from one that is mislaid or still in use, and two
 catalogs that were both believed would each delete the other's files.

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import itertools
 import random
+import struct
 import subprocess
 import threading
 from pathlib import Path
@@ -60,8 +61,16 @@ def lose_catalog(cluster: Cluster, backup: Path) -> None:
     cluster.start()
 
 
-def records(worker: Node) -> list[Path]:
-    return sorted((worker.dir / "tables").glob("catalog-*.record"))
+def archive_of(worker: Node) -> Path:
+    return worker.dir / ".pivotwell-archive"
+
+
+def records(worker: Node) -> list[bytes]:
+    """Each has two lengths, what those measure, and a checksum."""
+    found, rest = [], archive_of(worker).read_bytes() if archive_of(worker).exists() else b""
+    while len(rest) >= 16 and (size := 24 + sum(struct.unpack_from("<QQ", rest))) <= len(rest):
+        found, rest = [*found, rest[:size]], rest[size:]
+    return found
 
 
 def await_workers(cluster: Cluster, count: int) -> None:
@@ -109,7 +118,7 @@ def test_p16_a_restored_catalog_catches_up_with_every_kind_of_change(tmp_path, c
         backup = back_up(cluster)
         assert all(as_user("root", sql) == [] for sql in since.split(";"))
         expected = everything()
-        kept = b"".join(it.read_bytes() for worker in cluster.workers for it in records(worker))
+        kept = b"".join(it for worker in cluster.workers for it in records(worker))
         assert kept and b"SCRAM" not in kept and b"secret" not in kept
         lose_catalog(cluster, backup)
         assert as_user("root", NUMBERS) == "55000"
@@ -176,8 +185,8 @@ def test_p16_the_archives_outlive_their_disks(cluster):
         wait_until(lambda worker=worker: records(worker), "its archive")
         disks.wait_until_whole(cluster)
     replace_catalog(cluster, backup)
-    for record in records(cluster.workers[0]):
-        record.write_bytes(record.read_bytes()[:-1] + b"?")
+    damaged = archive_of(cluster.workers[0])
+    damaged.write_bytes(damaged.read_bytes()[:-1])
     cluster.start()
     cluster.workers[1].kill()
     assert run(cluster, RECOVER) == []

@@ -1,20 +1,21 @@
-//! A disk's archive of the catalog: one file for each record, of which it can read only the span.
+//! A disk's archive of the catalog: one file of records, of which it can read only the spans.
 //!
 //! ```text
-//!   the record's bytes | its span | the span's length: 8 bytes | the checksum of all that: 8
+//!   the span's length: 8 bytes | the record's: 8 | the span | the record | the checksum of all that: 8
 //! ```
 //!
-//! The archive is the latest snapshot, and the records that lead on from it without a gap. Any other
-//! record is deleted. It never goes back to an earlier commit, unless the disk loses a file.
+//! The archive is a snapshot, and the records that lead on from it without a gap. Whatever follows
+//! those is cut off. A record is appended, and a snapshot replaces the file. It never goes back to an
+//! earlier commit, unless the disk does.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io::{self, Seek, Write};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pivotwell_operators::disk::{Disk, Kept};
@@ -24,160 +25,143 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::folder::{Fingerprint, absent_is_fine};
 use crate::seal::{damaged, is_damage, pieces};
 
-const PREFIX: &str = "catalog-";
-const DRAFT: &str = "draft";
-const RECORD: &str = "record";
-/// A draft that has not grown for this long was left by a coordinator that died.
+const NAME: &str = ".pivotwell-archive";
+const DRAFT: &str = ".pivotwell-archive.new";
+const NUMBER_BYTES: u64 = 8;
+/// An upload that has not grown for this long was left by a coordinator that died.
 const ABANDONED: Duration = Duration::from_secs(120);
-/// Each record counts as at least this large, since it is a file to look at in every inventory.
+/// Each record counts as at least this large, since a recovery must apply them one by one.
 const LEAST_WEIGHT: u64 = 64 << 10;
 /// The records after a snapshot may weigh this much, or as much as the snapshot if that is more.
 const WEIGHT_ALLOWED: u64 = 64 * LEAST_WEIGHT;
 
-pub struct ArchiveFiles {
-    path: PathBuf,
+pub struct ArchiveFile {
+    dir: PathBuf,
     budget: Arc<Disk>,
-    /// In their order. Held while a file is given or loses its name.
-    chain: Mutex<Vec<Record>>,
+    /// `None` if the file must be read anew. Held while it is written.
+    known: Mutex<Option<Known>>,
+    /// The records that are arriving, in files that have no name.
+    uploads: Mutex<HashMap<u64, (Arc<File>, Instant)>>,
 }
 
-struct Record {
-    path: PathBuf,
-    span: ArchiveSpan,
-    /// Of the bytes before the span.
-    length: u64,
+struct Known {
+    file: Arc<File>,
     seen: Fingerprint,
+    chain: Vec<Record>,
     _space: Kept,
 }
 
-/// A part of a record that is small enough to send.
-pub struct Piece(PathBuf, Range<u64>);
+struct Record {
+    span: ArchiveSpan,
+    /// Where its bytes lie in the file.
+    bytes: Range<u64>,
+}
 
-impl ArchiveFiles {
-    pub fn new(path: PathBuf, budget: Arc<Disk>) -> Self {
-        Self { path, budget, chain: Mutex::default() }
+/// Some bytes of a file. They can be read also once it has been replaced.
+pub struct Piece(Arc<File>, Range<u64>);
+
+impl ArchiveFile {
+    /// `dir` is the worker's folder.
+    pub fn new(dir: &Path, budget: Arc<Disk>) -> Self {
+        pivotwell_operators::storage::own_files::reserve([NAME, DRAFT].map(|it| dir.join(it)));
+        Self { dir: dir.to_owned(), budget, known: Mutex::default(), uploads: Mutex::default() }
     }
 
-    /// Looks at the disk afresh, and checks each file that is new or has been touched.
+    /// Checks the file if it is new or has been touched, and makes it if there is none.
     pub fn look(&self) -> io::Result<Archive> {
-        let mut chain = self.chain.lock();
-        let mut known: BTreeMap<_, _> = chain.drain(..).map(|it| (it.path.clone(), it)).collect();
-        let mut found = Vec::new();
-        for entry in absent_is_fine(self.path.read_dir().map(Some))?.into_iter().flatten() {
-            let entry = entry?;
-            if !entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()) {
-                continue;
-            }
-            let path = entry.path();
-            let Ok(metadata) = path.metadata() else { continue };
-            let is_spent = match path.extension().and_then(|it| it.to_str()) {
-                Some(DRAFT) => metadata.modified()?.elapsed().is_ok_and(|age| age > ABANDONED),
-                Some(RECORD) => {
-                    let same =
-                        known.remove(&path).filter(|it| it.seen == Fingerprint::of(&metadata));
-                    match same.map_or_else(|| self.verify(&path), Ok) {
-                        Err(cause) if !is_damage(&cause) => return Err(cause),
-                        record => record.map(|it| found.push(it)).is_err(),
-                    }
-                }
-                _ => false,
-            };
-            if is_spent {
-                absent_is_fine(fs::remove_file(path))?;
-            }
-        }
-        *chain = link(found);
-        Ok(describe(&chain))
+        self.uploads.lock().retain(|_, (_, grown_at)| grown_at.elapsed() < ABANDONED);
+        self.change(Ok)
     }
 
     pub fn extend(&self, piece: &ArchivePiece) -> io::Result<Archive> {
-        let draft = self.path.join(format!("{PREFIX}{:016x}.{DRAFT}", piece.upload));
-        let extended = self.write(&draft, piece);
-        if extended.is_err() || piece.span.is_some() {
-            absent_is_fine(fs::remove_file(draft))?;
-        }
-        extended.map(|()| describe(&self.chain.lock()))
-    }
-
-    fn write(&self, draft: &Path, piece: &ArchivePiece) -> io::Result<()> {
-        // The disk may have been emptied since it was last looked at.
-        if self.chain.lock().last().is_some_and(|it| !it.path.exists()) {
-            self.look()?;
-        }
-        let mut options = File::options();
-        options.read(true).write(true).create(piece.offset == 0).mode(0o600);
-        let mut file = options.open(draft)?;
-        file.write_all_at(&piece.bytes, piece.offset)?;
-        let Some(span) = piece.span else { return Ok(()) };
-        let length = file.seek(io::SeekFrom::End(0))?;
-        let encoded = postcard::to_stdvec(&span).map_err(io::Error::other)?;
-        let tail = [&encoded[..], &(encoded.len() as u64).to_le_bytes()].concat();
-        file.write_all(&tail)?;
-        file.write_all(&checksum(&file, length + tail.len() as u64)?.to_le_bytes())?;
-        file.sync_all()?;
-
-        let mut chain = self.chain.lock();
-        if !fits(&chain, span) {
-            return Ok(());
-        }
-        let path = draft.with_extension(RECORD);
-        fs::rename(draft, &path)?;
-        if let Err(cause) = File::open(&self.path).and_then(|folder| folder.sync_all()) {
-            return fs::remove_file(path).and(Err(cause));
-        }
-        let record = self.record(path, span, length, &file)?;
-        if span.since == 0 {
-            let (later, spent) = chain.drain(..).partition(|it: &Record| {
-                it.span.mark.lineage == span.mark.lineage && it.revision() > record.revision()
-            });
-            *chain = later;
-            chain.insert(0, record);
-            spent.into_iter().for_each(Record::delete);
-        } else {
-            chain.push(record);
-        }
-        Ok(())
-    }
-
-    /// A process that was killed may have named a record without syncing its name.
-    fn verify(&self, path: &Path) -> io::Result<Record> {
-        let file = File::open(path)?;
-        let before = |end: u64, bytes| end.checked_sub(bytes).ok_or_else(|| damaged("it is cut"));
-        let number = |at| {
-            let mut bytes = [0; 8];
-            file.read_exact_at(&mut bytes, at).map(|()| u64::from_le_bytes(bytes))
+        let earlier = self.uploads.lock().remove(&piece.upload);
+        let upload = match earlier {
+            Some((upload, _)) => upload,
+            None if piece.offset == 0 => Arc::new(tempfile::tempfile_in(&self.dir)?),
+            None => return Err(io::Error::other("the start of the record is gone")),
         };
-        let summed = before(file.metadata()?.len(), 8)?;
-        if number(summed)? != checksum(&file, summed)? {
-            return Err(damaged("it does not match its checksum"));
-        }
-        let end = before(summed, 8)?;
-        let length = before(end, number(end)?)?;
-        let span = Piece(path.to_owned(), length..end).read()?;
-        let span = postcard::from_bytes(&span).map_err(|_| damaged("it has no span"))?;
-        File::open(&self.path)?.sync_all()?;
-        self.record(path.to_owned(), span, length, &file)
-    }
-
-    fn record(
-        &self,
-        path: PathBuf,
-        span: ArchiveSpan,
-        length: u64,
-        file: &File,
-    ) -> io::Result<Record> {
-        let seen = Fingerprint::of(&file.metadata()?);
-        // It is never refused for the budget, or a full disk would not hear of the drop that frees it.
-        Ok(Record { path, span, length, seen, _space: self.budget.keep(Bytes(seen.size)) })
+        upload.write_all_at(&piece.bytes, piece.offset)?;
+        let Some(span) = piece.span else {
+            self.uploads.lock().insert(piece.upload, (upload, Instant::now()));
+            return self.change(Ok);
+        };
+        let bytes = Piece(upload, 0..piece.offset + piece.bytes.len() as u64);
+        self.change(|known| match (fits(&known.chain, span), span.since) {
+            (false, _) => Ok(known),
+            (true, 0) => self.replace(&known, span, &bytes),
+            (true, _) => self.append(known, span, &bytes),
+        })
     }
 
     /// All bytes of all records.
     pub fn pieces(&self) -> Vec<Piece> {
-        let chain = self.chain.lock();
-        let of = |it: &Record| {
-            Vec::from_iter(pieces(0..it.length).map(|range| Piece(it.path.clone(), range)))
+        let known = self.known.lock();
+        let of = |known: &Known| {
+            let ranges = known.chain.iter().flat_map(|it| pieces(it.bytes.clone()));
+            ranges.map(|range| Piece(known.file.clone(), range)).collect()
         };
-        chain.iter().flat_map(of).collect()
+        known.as_ref().map(of).unwrap_or_default()
+    }
+
+    /// After an error the file is read anew.
+    fn change(&self, change: impl FnOnce(Known) -> io::Result<Known>) -> io::Result<Archive> {
+        let mut known = self.known.lock();
+        let now = self.dir.join(NAME).metadata().ok().map(|it| Fingerprint::of(&it));
+        let same = known.take().filter(|it| Some(it.seen) == now);
+        let changed = change(same.map_or_else(|| self.read(), Ok)?)?;
+        Ok(describe(&known.insert(changed).chain))
+    }
+
+    /// A process that was killed may have left a draft, or a record that it had not synced.
+    fn read(&self) -> io::Result<Known> {
+        absent_is_fine(fs::remove_file(self.dir.join(DRAFT)))?;
+        let (file, mut chain) = (open(&self.dir.join(NAME))?, Vec::new());
+        loop {
+            match read_record(&file, end_of(&chain)) {
+                Ok(next) if fits(&chain, next.span) => chain.push(next),
+                Err(cause) if !is_damage(&cause) => return Err(cause),
+                _ => break,
+            }
+        }
+        file.set_len(end_of(&chain))?;
+        file.sync_all().and_then(|()| File::open(&self.dir)?.sync_all())?;
+        self.known(file, chain)
+    }
+
+    fn append(&self, known: Known, span: ArchiveSpan, bytes: &Piece) -> io::Result<Known> {
+        let Known { file, mut chain, .. } = known;
+        let end = end_of(&chain);
+        let written = write_record(&file, end, span, bytes);
+        // A second sync would prove nothing of bytes whose first has failed.
+        let synced = written.and_then(|record| file.sync_data().map(|()| record));
+        chain.push(synced.or_else(|cause| file.set_len(end).and(Err(cause)))?);
+        self.known(file, chain)
+    }
+
+    /// The records that lead on from the new snapshot stay.
+    fn replace(&self, old: &Known, span: ArchiveSpan, bytes: &Piece) -> io::Result<Known> {
+        let draft = self.dir.join(DRAFT);
+        let write = || {
+            let file = open(&draft)?;
+            let mut chain = vec![write_record(&file, 0, span, bytes)?];
+            for later in old.chain.iter().filter(|it| it.span.since > 0) {
+                if fits(&chain, later.span) {
+                    let bytes = Piece(old.file.clone(), later.bytes.clone());
+                    chain.push(write_record(&file, end_of(&chain), later.span, &bytes)?);
+                }
+            }
+            file.sync_all()?;
+            fs::rename(&draft, self.dir.join(NAME))?;
+            File::open(&self.dir)?.sync_all()?;
+            self.known(file, chain)
+        };
+        write().inspect_err(|_| drop(fs::remove_file(&draft)))
+    }
+
+    fn known(&self, file: Arc<File>, chain: Vec<Record>) -> io::Result<Known> {
+        let seen = Fingerprint::of(&file.metadata()?);
+        // It is never refused for the budget, or a full disk would not hear of the drop that frees it.
+        Ok(Known { file, seen, chain, _space: self.budget.keep(Bytes(seen.size)) })
     }
 }
 
@@ -186,18 +170,67 @@ impl Record {
         self.span.mark.stamp.revision
     }
 
-    /// If that fails, the next look tries again.
-    fn delete(self) {
-        drop(fs::remove_file(self.path));
+    fn length(&self) -> u64 {
+        self.bytes.end - self.bytes.start
     }
 }
 
 impl Piece {
     pub fn read(&self) -> io::Result<bytes::Bytes> {
-        let Self(path, range) = self;
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        File::open(path)?.read_exact_at(&mut bytes, range.start).map(|()| bytes.into())
+        read(&self.0, self.1.clone()).map(Into::into)
     }
+}
+
+fn open(path: &Path) -> io::Result<Arc<File>> {
+    let mut options = File::options();
+    options.read(true).write(true).create(true).truncate(false).mode(0o600).open(path).map(Arc::new)
+}
+
+fn end_of(chain: &[Record]) -> u64 {
+    chain.last().map_or(0, |last| last.bytes.end + NUMBER_BYTES)
+}
+
+fn write_record(file: &File, at: u64, span: ArchiveSpan, from: &Piece) -> io::Result<Record> {
+    let (Piece(source, range), mut sum) = (from, Xxh3::new());
+    let encoded = postcard::to_stdvec(&span).map_err(io::Error::other)?;
+    let lengths = [encoded.len() as u64, range.end - range.start].map(u64::to_le_bytes);
+    let head = [lengths.concat(), encoded].concat();
+    let (start, mut end) = (at + head.len() as u64, at);
+    let body = pieces(range.clone()).map(|piece| read(source, piece));
+    for bytes in [Ok(head)].into_iter().chain(body) {
+        let bytes = bytes?;
+        file.write_all_at(&bytes, end)?;
+        sum.update(&bytes);
+        end += bytes.len() as u64;
+    }
+    file.write_all_at(&sum.digest().to_le_bytes(), end)?;
+    Ok(Record { span, bytes: start..end })
+}
+
+fn read_record(file: &File, at: u64) -> io::Result<Record> {
+    let size = file.metadata()?.len();
+    let after = |at: u64, bytes| {
+        at.checked_add(bytes).filter(|end| *end <= size).ok_or_else(|| damaged("it is cut"))
+    };
+    let number = |at| {
+        let mut bytes = [0; NUMBER_BYTES as usize];
+        after(at, NUMBER_BYTES)?;
+        file.read_exact_at(&mut bytes, at).map(|()| u64::from_le_bytes(bytes))
+    };
+    let span_start = after(at, 2 * NUMBER_BYTES)?;
+    let start = after(span_start, number(at)?)?;
+    let (end, mut sum) = (after(start, number(at + NUMBER_BYTES)?)?, Xxh3::new());
+    pieces(at..end).try_for_each(|piece| read(file, piece).map(|bytes| sum.update(&bytes)))?;
+    if sum.digest() != number(end)? {
+        return Err(damaged("it does not match its checksum"));
+    }
+    let span = postcard::from_bytes(&read(file, span_start..start)?);
+    Ok(Record { span: span.map_err(|_| damaged("it has no span"))?, bytes: start..end })
+}
+
+fn read(file: &File, range: Range<u64>) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    file.read_exact_at(&mut bytes, range.start).map(|()| bytes)
 }
 
 /// Whether a record would take the archive further, or shorten it.
@@ -211,35 +244,11 @@ fn fits(chain: &[Record], ArchiveSpan { since, mark }: ArchiveSpan) -> bool {
     }
 }
 
-/// Keeps those of the records that make the archive, and deletes the others.
-fn link(mut found: Vec<Record>) -> Vec<Record> {
-    found.sort_by_key(|it| (it.revision(), it.span.since == 0));
-    let snapshot = found.iter().rposition(|it| it.span.since == 0).unwrap_or(found.len());
-    let mut chain = Vec::new();
-    for (position, record) in found.into_iter().enumerate() {
-        match position >= snapshot && fits(&chain, record.span) {
-            true => chain.push(record),
-            false => record.delete(),
-        }
-    }
-    chain
-}
-
 fn describe(chain: &[Record]) -> Archive {
     let Some((snapshot, later)) = chain.split_first() else { return Archive::default() };
-    let weight: u64 = later.iter().map(|it| it.length.max(LEAST_WEIGHT)).sum();
+    let weight: u64 = later.iter().map(|it| it.length().max(LEAST_WEIGHT)).sum();
     let head = Some(later.last().unwrap_or(snapshot).span.mark);
-    Archive { head, is_long: weight > snapshot.length.max(WEIGHT_ALLOWED) }
-}
-
-fn checksum(file: &File, length: u64) -> io::Result<u64> {
-    let (mut sum, mut bytes) = (Xxh3::new(), Vec::new());
-    for piece in pieces(0..length) {
-        bytes.resize((piece.end - piece.start) as usize, 0);
-        file.read_exact_at(&mut bytes, piece.start)?;
-        sum.update(&bytes);
-    }
-    Ok(sum.digest())
+    Archive { head, is_long: weight > snapshot.length().max(WEIGHT_ALLOWED) }
 }
 
 #[cfg(test)]
@@ -248,13 +257,13 @@ mod tests {
 
     use super::*;
 
-    fn open(dir: &Path) -> ArchiveFiles {
-        let folder = ArchiveFiles::new(dir.to_owned(), Disk::new(Bytes::mib(1)));
+    fn open(dir: &Path) -> ArchiveFile {
+        let folder = ArchiveFile::new(dir, Disk::new(Bytes::mib(1)));
         folder.look().map(|_| folder).unwrap()
     }
 
     /// The record's bytes are its span, in two pieces.
-    fn send(folder: &ArchiveFiles, lineage: u64, since: u8, revision: u8) {
+    fn send(folder: &ArchiveFile, lineage: u64, since: u8, revision: u8) {
         let stamp = Stamp { revision: revision.into(), epoch: EpochId(1) };
         let mark = ArchiveMark { stamp, lineage, versions: [0; 3] };
         let (upload, span) = (rand::random(), Some(ArchiveSpan { since: since.into(), mark }));
@@ -262,7 +271,7 @@ mod tests {
         folder.extend(&ArchivePiece { upload, offset: 1, bytes: vec![revision], span }).unwrap();
     }
 
-    fn bytes(folder: &ArchiveFiles) -> Vec<u8> {
+    fn bytes(folder: &ArchiveFile) -> Vec<u8> {
         folder.pieces().iter().flat_map(|piece| piece.read().unwrap()).collect()
     }
 
@@ -284,7 +293,7 @@ mod tests {
         ] {
             send(&folder, lineage, since, revision);
             assert_eq!(bytes(&folder), expected);
-            assert_eq!(folder.path.read_dir().unwrap().count(), expected.len() / 2);
+            assert_eq!(dir.path().read_dir().unwrap().count(), 1);
             assert_eq!(bytes(&open(dir.path())), expected);
         }
     }
@@ -294,8 +303,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let folder = open(dir.path());
         (0..3).for_each(|since| send(&folder, 1, since, since + 1));
-        let second = File::options().write(true).open(&folder.chain.lock()[1].path).unwrap();
-        second.write_all_at(&[9], 0).unwrap();
+        let Piece(file, second) = &folder.pieces()[1];
+        file.write_all_at(&[9], second.start).unwrap();
         assert_eq!(bytes(&open(dir.path())), [0, 1]);
     }
 }

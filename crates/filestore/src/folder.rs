@@ -4,7 +4,6 @@
 //!   disk            this disk's id
 //!   stamp           the latest commit that it has been told of
 //!   ID.parquet      a copy
-//!   catalog-*       the archive, from which the catalog can be recovered
 //!   drafts/         files that are being written; emptied at each start
 //!   set-aside/      files that a restored catalog does not know
 //! ```
@@ -24,7 +23,7 @@ use pivotwell_operators::disk::{Disk, Kept};
 use pivotwell_protocol::{Bytes, DiskId, EpochId, FileId, Health, Inventory, Stamp};
 use tempfile::NamedTempFile;
 
-use crate::archive::ArchiveFiles;
+use crate::archive::ArchiveFile;
 use crate::seal::{Sealed, damaged, is_damage, pieces};
 
 const FOLDER: &str = "tables";
@@ -36,7 +35,7 @@ const EXTENSION: &str = ".parquet";
 
 pub struct Folder {
     pub disk: DiskId,
-    pub archive: ArchiveFiles,
+    pub archive: ArchiveFile,
     path: PathBuf,
     budget: Arc<Disk>,
     /// Held while a file is given or loses its name, so that the two never disagree.
@@ -94,7 +93,7 @@ impl Folder {
             _ => None,
         };
         let (copies, stamp, fence) = (Mutex::default(), stamp.into(), rand::random::<u64>().into());
-        let archive = ArchiveFiles::new(path.clone(), budget.clone());
+        let archive = ArchiveFile::new(dir, budget.clone());
         let folder = Self { disk, archive, path, budget, copies, stamp, fence, _lock: lock };
         folder.lay_out()?;
         // The worker's folder may be new as well. One that it cannot open, it has not made.

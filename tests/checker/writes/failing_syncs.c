@@ -22,9 +22,9 @@ static int sync_or_fail(long call, int fd) {
     char own[64], path[4096] = "", lost[8300];
     if (access(order, F_OK) != 0 || rand() % 2) return syscall(call, fd);
     snprintf(own, sizeof own, "/proc/self/fd/%d", fd);
-    if (readlink(own, path, sizeof path - 1) < 0 || !(strstr(path, "/tables") || strstr(path, "-wal")))
+    if (readlink(own, path, sizeof path - 1) < 0 || !(strstr(path, "/tables") || strstr(path, "-archive") || strstr(path, "-wal")))
         return syscall(call, fd);
-    if (strstr(path, ".parquet") || strstr(path, "/drafts/") || strstr(path, "/catalog-")) {
+    if (strstr(path, ".parquet") || strstr(path, "/drafts/")) {
         snprintf(lost, sizeof lost, "%s-lost%s", order, strrchr(path, '/'));
         linkat(AT_FDCWD, own, AT_FDCWD, lost, AT_SYMLINK_FOLLOW);
     }
