@@ -10,4 +10,7 @@ before its last page does. The first fix missed a cut of exactly one page, whose
 
 **Test.** `test_s32_…` in `tests/bugs/test_catalog.py`.
 
-**Cost.** A backup is 36 bytes longer, and is read once more. One from before has no digest, and only its length is checked.
+**Cost.** A backup is 32 bytes longer, and is read once more. One from before has no digest, and only its length is checked.
+
+**Second try.** A backup whose end had been zeroed was still restored, since a seal whose count of changes differed from the
+header's was taken for outdated. Now only a file that has been opened as a catalog is excused.

@@ -353,13 +353,16 @@ def test_s31_a_backup_changes_no_file_that_is_neither_a_catalog_nor_its_backup(c
     assert [file.read_bytes() for file in files] == before
 
 
-@pytest.mark.parametrize("damage", ["a bit", "its end", "a part of a page", "a page", "none"])
+@pytest.mark.parametrize(
+    "damage", ["a bit", "its end", "a part of a page", "a page", "zeros", "none"]
+)
 def test_s32_a_damaged_backup_is_not_restored(cluster, tmp_path, damage):
     backup = tmp_path / "monday.db"
     run(cluster, "CREATE VIEW v AS SELECT 1234567 AS n")
     assert catalog_command(cluster, "backup", "--to", backup)
     whole = backup.read_bytes()
     damaged = {"a bit": whole.replace(b"1234567", b"1234566"), "none": whole}
+    damaged["zeros"] = whole[:-5000] + bytes(5000)
     backup.write_bytes(
         damaged.get(damage) or whole[: -{"its end": 1, "a page": 4096}.get(damage, 100)]
     )

@@ -17,9 +17,8 @@ use crate::manifests::{REVISION, begin_backup, end_backup};
 use crate::ownership::LEASE;
 use crate::{Database, Durability, Row, Transaction, Value, migrations, values};
 
-/// SQLite's, and where its header counts the changes to the file and its pages.
+/// SQLite's, and where its header counts the file's pages.
 const PAGE_BYTES: u64 = 4096;
-const CHANGES_AT: u64 = 24;
 const PAGES_AT: u64 = 28;
 const PIECE_BYTES: u64 = 1 << 20;
 
@@ -130,7 +129,7 @@ fn copy_file(from: &Path, to: &Path) -> Result<()> {
     } else {
         File::open(from).and_then(|mut it| io::copy(&mut it, &mut private)).map_err(failed)?;
     }
-    if is_undamaged(&private).map_err(failed)? && sqlite::is_catalog(to) {
+    if is_undamaged(to, &private).map_err(failed)? && sqlite::is_catalog(to) {
         return Ok(());
     }
     let message = format!("{} is neither a backup nor a whole catalog", from.display());
@@ -140,7 +139,7 @@ fn copy_file(from: &Path, to: &Path) -> Result<()> {
 }
 
 /// SQLite has no checksums, and reads the missing end of a page as zeros. So a backup ends in a seal:
-/// the count of changes from its header, and a digest of its pages. SQLite ignores those bytes.
+/// a digest of its pages, which SQLite ignores.
 fn seal_of(file: &File, pages_end: u64) -> io::Result<Vec<u8>> {
     let (mut digest, mut piece) = (digest::Context::new(&digest::SHA256), Vec::new());
     for start in (0..pages_end).step_by(PIECE_BYTES as usize) {
@@ -148,26 +147,22 @@ fn seal_of(file: &File, pages_end: u64) -> io::Result<Vec<u8>> {
         file.read_exact_at(&mut piece, start)?;
         digest.update(&piece);
     }
-    let mut changes = [0; 4];
-    file.read_exact_at(&mut changes, CHANGES_AT)?;
-    Ok([&changes, digest.finish().as_ref()].concat())
+    Ok(digest.finish().as_ref().to_vec())
 }
 
-/// A file has no seal if it is a catalog or an older backup, and none that counts once SQLite has
-/// written to it.
-fn is_undamaged(file: &File) -> io::Result<bool> {
+/// A file has no seal if it is an older backup, and none that counts if it has been used as a catalog.
+fn is_undamaged(path: &Path, file: &File) -> io::Result<bool> {
     let size = file.metadata()?.len();
     let mut seal = vec![0; (size % PAGE_BYTES) as usize];
     let pages_end = size - seal.len() as u64;
     let mut pages = [0; 4];
     let has_all_pages = file.read_exact_at(&mut pages, PAGES_AT).is_ok()
         && pages_end >= PAGE_BYTES * u64::from(u32::from_be_bytes(pages).max(1));
-    if seal.is_empty() || !has_all_pages {
+    if seal.is_empty() || !has_all_pages || log::may_have_log(path) {
         return Ok(has_all_pages);
     }
     file.read_exact_at(&mut seal, pages_end)?;
-    let due = seal_of(file, pages_end)?;
-    Ok(seal.len() == due.len() && (seal == due || seal[..4] != due[..4]))
+    Ok(seal == seal_of(file, pages_end)?)
 }
 
 /// Returns the revision that it has.
