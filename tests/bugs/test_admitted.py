@@ -123,7 +123,6 @@ def test_x23_the_metrics_do_not_tell_of_hidden_rows(tmp_path):
         assert growth(10) == growth(2_000_000)
 
 
-@known_issue("a COPY TO whose coordinator died leaves files, and cannot be run again")
 def test_f34_an_export_whose_coordinator_died_can_be_run_again(tmp_path):
     target = tmp_path / "out"
     endless = "SELECT n FROM generate_series(1, 1000000000000) g(n) WHERE n % 1000 = 0"

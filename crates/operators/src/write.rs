@@ -70,6 +70,11 @@ pub trait Destination: Send + Sync {
 /// A file that nobody can read yet. Dropping it leaves nothing behind. An error of its own that
 /// wraps a [`DataFusionError`] reaches the scheduler as that error.
 pub trait Draft: Write + Send {
+    /// Does all of publishing that can still be called off. Nothing may be written afterwards.
+    fn prepare(&mut self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(std::future::ready(Ok(())))
+    }
+
     /// Completes when the file will outlast a crash.
     fn publish(self: Box<Self>) -> BoxFuture<'static, Result<File>>;
 

@@ -4,17 +4,20 @@
 //! query's rows in their order. Either way only committed slices reach it, so every row is written
 //! once. It can be interrupted until it is published, and then leaves nothing behind.
 
-use std::sync::Arc;
+use std::io::{self, Write};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use futures::TryStreamExt;
+use futures::future::BoxFuture;
 use itertools::Itertools;
-use pivotwell_dialect::to_error;
+use pivotwell_dialect::{raise, to_error};
 use pivotwell_operators::batch::is_json;
-use pivotwell_operators::write::Writer as FileWriter;
+use pivotwell_operators::write::{Draft, Writer as FileWriter};
 use pivotwell_protocol::{
-    Error, FolderTarget, Result, Rows, SqlState, Target, Totals, WrittenFile,
+    Error, File, FolderTarget, Result, Rows, SqlState, Target, Totals, WrittenFile,
 };
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::{Outlet, Staging, print};
@@ -25,6 +28,43 @@ use super::history::abandoned;
 use super::writes::Writer;
 use super::{Session, Statement};
 
+/// An interrupted export gets so long to clean up before its client is told, and does the rest after.
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Whether an export is published, or why not. Its last step and an interrupt race to say.
+#[derive(Clone, Default)]
+struct Verdict(Arc<OnceLock<Result<()>>>);
+
+impl Verdict {
+    /// Returns the one that stands.
+    fn propose(&self, verdict: Result<()>) -> Result<()> {
+        self.0.get_or_init(|| verdict).clone()
+    }
+}
+
+/// A file that is published only if the verdict allows.
+struct Judged(Box<dyn Draft>, Verdict);
+
+impl Write for Judged {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
+impl Draft for Judged {
+    fn publish(mut self: Box<Self>) -> BoxFuture<'static, datafusion::common::Result<File>> {
+        Box::pin(async move {
+            self.0.prepare().await?;
+            self.1.propose(Ok(())).map_err(raise)?;
+            self.0.publish().await
+        })
+    }
+}
+
 struct Exporter {
     writer: Writer,
     export: Export,
@@ -33,6 +73,7 @@ struct Exporter {
     reservation: MemoryReservation,
     /// Nobody waits for the statement any more.
     unwanted: CancellationToken,
+    verdict: Verdict,
 }
 
 impl Session {
@@ -55,9 +96,20 @@ impl Session {
         let reservation = MemoryConsumer::new("COPY").register(&self.engine.export_memory);
         let unwanted = CancellationToken::new();
         let _waiting = unwanted.clone().drop_guard();
-        let exporter = Exporter { writer, export, schema, reservation, unwanted };
-        let rows = self.engine.threads.finish(exporter.run(rows, outlet)).await?;
-        Ok(format!("COPY {rows}"))
+        let (verdict, interrupt) = (Verdict::default(), writer.interrupt.clone());
+        let exporter =
+            Exporter { writer, export, schema, reservation, unwanted, verdict: verdict.clone() };
+        let mut running = std::pin::pin!(self.engine.threads.finish(exporter.run(rows, outlet)));
+        let rows = match interrupt.guard(async { Ok((&mut running).await) }).await {
+            Ok(outcome) => outcome,
+            Err(reason) => match verdict.propose(Err(reason)) {
+                Ok(()) => running.await,
+                Err(reason) => {
+                    tokio::time::timeout(CLEANUP_TIMEOUT, running).await.unwrap_or(Err(reason))
+                }
+            },
+        };
+        Ok(format!("COPY {}", rows?))
     }
 }
 
@@ -83,7 +135,8 @@ impl Exporter {
     }
 
     async fn one_file(&self, rows: Lowered, outlet: &Outlet, totals: &mut Totals) -> Result<Rows> {
-        let (mut file, footer) = (self.begin(outlet)?, self.reservation.new_empty());
+        let draft = Box::new(Judged(outlet.draft()?, self.verdict.clone()));
+        let (mut file, footer) = (self.begin(draft)?, self.reservation.new_empty());
         let mut running = self.writer.submit(rows).await?;
         let writing = self.writer.interrupt.guard(async {
             while let Some(batch) = running.try_next().await? {
@@ -101,7 +154,8 @@ impl Exporter {
     }
 
     async fn folder(&self, rows: Lowered, outlet: Outlet, totals: &mut Totals) -> Result<Rows> {
-        let mut staging = outlet.stage().await?;
+        let Writer { engine, record, .. } = &self.writer;
+        let mut staging = engine.tables.stage(outlet, engine.peers.own_id(), record.id).await?;
         let outcome = self.fill(&mut staging, rows, totals).await;
         staging.abandon().await;
         outcome
@@ -120,11 +174,11 @@ impl Exporter {
         let mut files = self.while_wanted(self.writer.files_of(rows, totals, |_| ())).await?;
         // Even with no rows, a reader must find the columns.
         if files.is_empty() {
-            let empty = self.begin(&staging.outlet().child("empty.tmp"))?;
+            let empty = self.begin(staging.outlet().child("empty.tmp").draft()?)?;
             files.push(empty.finish(&self.reservation).await.map_err(to_error)?);
         }
         self.may_publish().await?;
-        staging.publish(&files, extension).await?;
+        staging.publish(&files, extension, || self.verdict.propose(Ok(()))).await?;
         Ok(files.iter().map(WrittenFile::rows).sum())
     }
 
@@ -133,9 +187,8 @@ impl Exporter {
         self.while_wanted(self.writer.interrupt.guard(self.writer.record.check_owned())).await
     }
 
-    fn begin(&self, outlet: &Outlet) -> Result<FileWriter> {
-        FileWriter::begin(outlet.draft()?, &self.schema, self.export.csv.as_ref(), print)
-            .map_err(to_error)
+    fn begin(&self, draft: Box<dyn Draft>) -> Result<FileWriter> {
+        FileWriter::begin(draft, &self.schema, self.export.csv.as_ref(), print).map_err(to_error)
     }
 
     async fn while_wanted<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {

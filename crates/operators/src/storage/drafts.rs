@@ -267,6 +267,14 @@ impl Write for Upload {
 }
 
 impl Draft for Upload {
+    fn prepare(&mut self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            self.send().await.map_err(|cause| failure(&self.object, &cause))?;
+            // With nothing left to send, this only waits for the last part.
+            self.send().await.map_err(|cause| failure(&self.object, &cause))
+        })
+    }
+
     fn publish(mut self: Box<Self>) -> BoxFuture<'static, Result<File>> {
         Box::pin(async move {
             self.complete().await?;

@@ -7,27 +7,35 @@
 //!
 //! To a reader, a folder's export is whole or absent: parts that lie beside a staging folder and no
 //! `_SUCCESS` do not count. So the staging folder is there, durably, for as long as only some are.
+//!
+//! An export that has ended unfinished is cleared away by the next one to its folder. Its coordinator
+//! may only be paused, so the two follow Dekker's protocol. An export marks itself as `publishing`
+//! and then looks whether it still has its claim, before it touches any part. The next one takes the
+//! claim away and then looks for that mark, and goes on only if there is none, or the process is gone.
 
 use std::io;
 use std::path::{Path, PathBuf};
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
+use itertools::Itertools;
+use object_store::list::PaginatedListOptions;
+use object_store::{ObjectMeta, ObjectStoreExt};
+use pivotwell_catalog::{Catalog, Roll};
 use pivotwell_dialect::to_error;
 use pivotwell_operators::storage::{LocalDraft, Object, Upload, outcome_unknown};
 use pivotwell_operators::write::Draft;
-use pivotwell_protocol::{Error, File, Result, SqlState, WrittenFile};
+use pivotwell_protocol::{Error, File, QueryId, Result, SqlState, WrittenFile};
 
 use super::Tables;
 use super::access::Place;
 
 const SUCCESS: &str = "_SUCCESS";
 const STAGING: &str = "_staging-";
-/// In a bucket, a folder is there only while it has an object.
+/// An export's claim in a bucket, where a folder is there only while it has an object. On a disk the
+/// claim is the staging folder's name.
 const BEGUN: &str = "begun";
+const PUBLISHING: &str = "publishing";
 const MOVES_AT_ONCE: usize = 32;
-/// To tell whether a folder is empty but for its own mark and one staging folder.
-const NAMES_LOOKED_AT: usize = 4;
 
 /// What a name in a folder is to an export.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -47,7 +55,12 @@ impl Role {
         match name.strip_prefix("part-") {
             Some(rest) => rest.split_once('.').is_some_and(is_part).then_some(Self::Part),
             None if name == SUCCESS => Some(Self::Success),
-            None => name.starts_with(STAGING).then_some(Self::Staging),
+            // People stage their own files under such names too, as in `_staging-march`.
+            None => {
+                let is_id =
+                    |id: &&str| !id.is_empty() && id.bytes().all(|it| it.is_ascii_hexdigit());
+                name.strip_prefix(STAGING).filter(is_id).map(|_| Self::Staging)
+            }
         }
     }
 }
@@ -55,6 +68,53 @@ impl Role {
 /// Whether the parts of a folder, whose names have these `roles`, must be passed over.
 pub fn is_unfinished(roles: &[Role]) -> bool {
     roles.contains(&Role::Staging) && !roles.contains(&Role::Success)
+}
+
+/// Who runs an export. The name of its staging folder says so.
+#[derive(Clone, Copy)]
+struct Owner {
+    /// Part of the id of the cluster.
+    cluster: u32,
+    coordinator: u64,
+    query: u64,
+}
+
+/// What has become of an export whose staging folder is found.
+#[derive(PartialEq)]
+enum Fate {
+    /// Or it is another cluster's.
+    Running,
+    /// Its process may yet wake up, and go on where it was.
+    GivenUp,
+    Gone,
+}
+
+impl Owner {
+    fn new_folder(self) -> String {
+        let (Self { cluster, coordinator, query }, chance) = (self, rand::random::<u64>());
+        format!("{STAGING}{cluster:08x}{coordinator:016x}{query:016x}{chance:016x}")
+    }
+
+    fn of(folder: &str) -> Option<Self> {
+        let id = folder.strip_prefix(STAGING).filter(|id| id.len() == 56)?;
+        let number = |digits| u64::from_str_radix(id.get(digits)?, 16).ok();
+        Some(Self {
+            cluster: number(0..8)? as u32,
+            coordinator: number(8..24)?,
+            query: number(24..40)?,
+        })
+    }
+
+    fn fate(self, cluster: u32, roll: &Roll) -> Fate {
+        let coordinator = roll.coordinators.iter().find(|it| it.id == self.coordinator);
+        let is_unfinished = roll.queries.iter().any(|it| it.tenure.query.0 == self.query);
+        match coordinator {
+            _ if self.cluster != cluster => Fate::Running,
+            Some(it) if it.gone => Fate::Gone,
+            Some(it) if it.is_alive() && is_unfinished => Fate::Running,
+            _ => Fate::GivenUp,
+        }
+    }
 }
 
 /// An allowed place to write to.
@@ -65,12 +125,19 @@ pub enum Outlet {
 }
 
 /// A folder that one statement is writing.
-#[derive(Clone)]
 pub struct Staging {
     folder: Outlet,
+    owner: Owner,
+    catalog: Catalog,
     name: String,
     /// Whether it must stay, since parts that were moved out of it could not be deleted.
     hides_parts: bool,
+}
+
+struct Leftovers {
+    /// By the names of their staging folders.
+    exports: Vec<(String, Fate)>,
+    parts: Vec<String>,
 }
 
 impl Tables {
@@ -79,6 +146,24 @@ impl Tables {
             Place::Local(path) => Outlet::Local(self.0.places.allowed.resolve_new(&path)?),
             Place::Bucket(object) => Outlet::Bucket(object),
         })
+    }
+
+    /// Takes a `folder` for the files of a `query` of this `coordinator`.
+    pub async fn stage(&self, folder: Outlet, coordinator: u64, query: QueryId) -> Result<Staging> {
+        let cluster = self.off_the_runtime(|shared| shared.catalog.cluster_id()).await?;
+        let owner =
+            Owner { cluster: crc32fast::hash(cluster.as_bytes()), coordinator, query: query.0 };
+        let (name, catalog) = (owner.new_folder(), self.0.catalog.clone());
+        let staging = Staging { folder, owner, catalog, name, hides_parts: false };
+        // The first look keeps a staging folder from hiding another's parts, even for a moment.
+        staging.leftovers().await?;
+        match staging.begin().and_then(|()| staging.clear()).await {
+            Ok(()) => Ok(staging),
+            Err(error) => {
+                staging.abandon().await;
+                Err(error)
+            }
+        }
     }
 }
 
@@ -91,21 +176,6 @@ impl Outlet {
                 Box::new(Upload::replacing(object.clone(), tokio::runtime::Handle::current()))
             }
         })
-    }
-
-    /// Takes this place for a folder of files.
-    pub async fn stage(self) -> Result<Staging> {
-        let name = format!("{STAGING}{}", uuid::Uuid::new_v4().simple());
-        let staging = Staging { folder: self, name, hides_parts: false };
-        // The first look keeps a staging folder from hiding another's parts, even for a moment.
-        staging.check_empty().await?;
-        match staging.begin().and_then(|()| staging.check_empty()).await {
-            Ok(()) => Ok(staging),
-            Err(error) => {
-                staging.abandon().await;
-                Err(error)
-            }
-        }
     }
 
     pub fn child(&self, name: &str) -> Self {
@@ -128,6 +198,42 @@ impl Outlet {
             Self::Bucket(object @ Object { client, key, .. }) => {
                 let put = client.put(key, Default::default()).await;
                 put.map(drop).map_err(|cause| object.error("write", &cause))
+            }
+        }
+    }
+
+    async fn exists(&self) -> Result<bool> {
+        match self {
+            Self::Local(path) => on_disk(path, Path::try_exists).await,
+            Self::Bucket(object) => Ok(super::keys::single(object).await?.is_some()),
+        }
+    }
+
+    /// The names in this folder, at least up to the first that `is_enough`.
+    async fn names(&self, is_enough: fn(&str) -> bool) -> Result<Vec<String>> {
+        let folder = match self {
+            Self::Bucket(folder) => folder,
+            Self::Local(path) => {
+                let name = |entry: std::fs::DirEntry| entry.file_name().to_string_lossy().into();
+                let names = move |path: &Path| {
+                    let all = path.read_dir()?.map(|it| it.map(name));
+                    all.take_while_inclusive(|it| !it.as_deref().is_ok_and(is_enough)).collect()
+                };
+                return on_disk(path, move |path| unless_absent(names(path))).await;
+            }
+        };
+        let (mut names, mut page_token) = (Vec::<String>::new(), None);
+        loop {
+            let from = PaginatedListOptions { page_token, ..Default::default() };
+            let page = folder.page(&folder.prefix(), from).await?;
+            let inside = |it: &ObjectMeta| {
+                Some(it.location.prefix_match(&folder.key)?.next()?.as_ref().to_owned())
+            };
+            names.extend(page.result.objects.iter().filter_map(inside));
+            names.dedup();
+            page_token = page.page_token;
+            if page_token.is_none() || names.iter().any(|it| is_enough(it)) {
+                return Ok(names);
             }
         }
     }
@@ -172,42 +278,129 @@ impl Staging {
     }
 
     async fn begin(&self) -> Result<()> {
-        match self.outlet() {
+        match self.claim() {
             Outlet::Local(path) => on_disk(&path, create_folder).await,
-            bucket => bucket.child(BEGUN).touch().await,
+            object => object.touch().await,
         }
     }
 
-    /// Fails if the folder has anything but this staging folder.
-    async fn check_empty(&self) -> Result<()> {
-        let names: Vec<String> = match &self.folder {
-            Outlet::Local(path) => {
-                let name = |entry: std::fs::DirEntry| entry.file_name().to_string_lossy().into();
-                let names = move |path: &Path| {
-                    path.read_dir()?.take(NAMES_LOOKED_AT).map(|it| it.map(name)).collect()
-                };
-                on_disk(path, move |path| unless_absent(names(path))).await?
+    /// What exports that have ended have left in the folder. Fails if it has anything else.
+    async fn leftovers(&self) -> Result<Leftovers> {
+        let is_foreign = |name: &str| matches!(Role::of(name), None | Some(Role::Success));
+        let mut names = self.folder.names(is_foreign).await?;
+        names.retain(|name| *name != self.name);
+        let (parts, others): (Vec<_>, Vec<_>) =
+            names.into_iter().partition(|name| Role::of(name) == Some(Role::Part));
+        let mut found = Leftovers { exports: Vec::new(), parts };
+        for name in others {
+            let owner = Owner::of(&name).ok_or_else(|| self.not_empty(&name))?;
+            let catalog = self.catalog.clone();
+            let roll = tokio::task::spawn_blocking(move || catalog.roll());
+            match owner.fate(self.owner.cluster, &roll.await.map_err(Error::internal)??) {
+                Fate::Running => return Err(self.not_empty(&name)),
+                fate => found.exports.push((name, fate)),
             }
-            Outlet::Bucket(folder) => {
-                let inside = |key: &object_store::path::Path| {
-                    Some(key.prefix_match(&folder.key)?.next()?.as_ref().to_owned())
-                };
-                folder.keys(NAMES_LOOKED_AT).await?.iter().filter_map(inside).collect()
-            }
-        };
-        let Some(other) = names.iter().find(|name| **name != self.name) else { return Ok(()) };
-        let message = format!("{} is not empty: it has {other}", self.folder.location());
-        Err(Error::new(SqlState::DUPLICATE_FILE, message)
-            .with_hint("COPY writes a folder once, and deletes nothing. Name a new one."))
+        }
+        match found.parts.first().filter(|_| found.exports.is_empty()) {
+            Some(part) => Err(self.not_empty(part)),
+            None => Ok(found),
+        }
     }
 
-    /// Makes `files` the folder's, in this order. If that fails, it takes them out again.
-    pub async fn publish(&mut self, files: &[WrittenFile], extension: &str) -> Result<()> {
+    /// Leaves nothing in the folder but this staging folder.
+    async fn clear(&self) -> Result<()> {
+        let mut exports = Vec::new();
+        let mut has_published = false;
+        for (name, fate) in self.leftovers().await?.exports {
+            let is_publishing =
+                async |export: &Outlet| match export.child(PUBLISHING).exists().await? {
+                    true if fate != Fate::Gone => Err(self.not_empty(&name)),
+                    is_publishing => Ok(is_publishing),
+                };
+            // The first look spares an export that could still succeed.
+            is_publishing(&self.folder.child(&name)).await?;
+            let export = self.revoke(&name).await?;
+            has_published |= is_publishing(&export).await?;
+            exports.push(export);
+        }
+        if exports.is_empty() {
+            return Ok(());
+        }
+        let Leftovers { parts, .. } = self.leftovers().await?;
+        if let Some(part) = parts.first() {
+            has_published.then_some(()).ok_or_else(|| self.not_empty(part))?;
+            self.mark_publishing().await?;
+            let parts: Vec<_> = parts.iter().map(|name| self.folder.child(name)).collect();
+            self.remove_parts(&parts).await?;
+            self.outlet().child(PUBLISHING).remove_file().await?;
+        }
+        to_the_end(exports.iter().map(Outlet::remove_folder).collect()).await
+    }
+
+    /// Takes away the claim of the export with this staging folder, and says where that is now.
+    async fn revoke(&self, name: &str) -> Result<Outlet> {
+        match (self.folder.child(name), Owner::of(name)) {
+            (Outlet::Local(from), Some(owner)) => {
+                let to = from.with_file_name(owner.new_folder());
+                on_disk(&to, |to| unless_absent(std::fs::rename(from, to))).await?;
+                Ok(Outlet::Local(to))
+            }
+            (export, _) => export.child(BEGUN).remove_file().await.map(|()| export),
+        }
+    }
+
+    /// From here on no other export clears this one away while its process lives.
+    async fn mark_publishing(&self) -> Result<()> {
+        let (outlet, claim) = (self.outlet(), self.claim());
+        let marked = outlet.child(PUBLISHING).touch().await;
+        if claim.exists().await? {
+            return marked;
+        }
+        let message = format!("{} was taken over by another export", self.folder.location());
+        Err(Error::new(SqlState::DUPLICATE_FILE, message)
+            .with_detail("This one was taken for dead, or its staging folder was deleted."))
+    }
+
+    fn claim(&self) -> Outlet {
+        match self.outlet() {
+            local @ Outlet::Local(_) => local,
+            bucket => bucket.child(BEGUN),
+        }
+    }
+
+    async fn remove_parts(&self, parts: &[Outlet]) -> Result<()> {
+        to_the_end(parts.iter().map(Outlet::remove_file).collect()).await?;
+        self.folder.sync().await
+    }
+
+    fn not_empty(&self, name: &str) -> Error {
+        let message = format!("{} is not empty: it has {name}", self.folder.location());
+        Error::new(SqlState::DUPLICATE_FILE, message).with_hint(match Role::of(name) {
+            Some(Role::Staging) => {
+                "Another COPY may still be writing it. If none is, delete the folder."
+            }
+            _ => "COPY writes a folder once, and replaces nothing. Name a new one.",
+        })
+    }
+
+    /// Makes `files` the folder's, in this order, if `may_succeed` allows the last step. If that
+    /// fails, it takes them out again.
+    pub async fn publish(
+        &mut self,
+        files: &[WrittenFile],
+        extension: &str,
+        may_succeed: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        self.mark_publishing().await?;
         let part = |number| self.folder.child(&format!("part-{number:05}.{extension}"));
         let parts: Vec<_> = (0..files.len()).map(part).collect();
         let moves = files.iter().zip(&parts).map(|(file, part)| self.bring_out(&file.file, part));
         let (moves, success) = (moves.collect(), self.folder.child(SUCCESS));
-        let error = match to_the_end(moves).and_then(|()| self.folder.sync()).await {
+        let error = match to_the_end(moves)
+            .and_then(|()| self.folder.sync())
+            .await
+            .and_then(|()| may_succeed())
+        {
             Err(error) => error,
             Ok(()) => {
                 let Err(error) = success.touch().await else { return Ok(()) };
@@ -219,8 +412,7 @@ impl Staging {
                 error
             }
         };
-        let removals = parts.iter().map(Outlet::remove_file).collect();
-        self.hides_parts = to_the_end(removals).and_then(|()| self.folder.sync()).await.is_err();
+        self.hides_parts = self.remove_parts(&parts).await.is_err();
         Err(error)
     }
 
@@ -253,7 +445,14 @@ impl Staging {
         }
         let outlet = self.outlet();
         // This takes no listing, which may be what has failed.
-        let _ = outlet.child(BEGUN).remove_file().await;
+        let _ = to_the_end(
+            [BEGUN, PUBLISHING]
+                .map(|it| outlet.child(it))
+                .iter()
+                .map(Outlet::remove_file)
+                .collect(),
+        )
+        .await;
         // An attempt that has just been cancelled may yet have made a file.
         let again = |_| outlet.remove_folder();
         if let Err(error) = outlet.remove_folder().or_else(again).or_else(again).await {
