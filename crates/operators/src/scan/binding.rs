@@ -60,6 +60,8 @@ impl Binding {
                 true => None,
                 false => find(column, own.fields()).map_err(unfit)?,
             };
+            // A column that has no type has no values either.
+            let root = root.filter(|&at| given.is_none() || !own.field(at).data_type().is_null());
             if let Some(found) = root.map(|root| own.field(root).data_type())
                 && file.nominal_rows.is_some()
                 && !(stored.fits)(column, found)

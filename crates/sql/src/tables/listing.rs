@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use super::access::{Place, Places};
 use super::footer::Footers;
 use super::growth::Growth;
-use super::search::Search;
+use super::search::{self, Search};
 use super::{csv, iceberg, keys, walk};
 
 /// What one scan reads.
@@ -120,6 +120,7 @@ impl Lister {
             }
         };
         files.sort_unstable_by(|a, b| a.location.cmp(&b.location));
+        search::check_partitions(&files, location)?;
         // A file that a link leads to says nothing of the table's own folder.
         if let Some(file) = files.iter().rfind(|file| file.location.starts_with(location)) {
             *self.remembered.some_file.lock() = Some(file.location.clone());

@@ -5,9 +5,10 @@
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::logical_expr::Expr;
+use itertools::Itertools;
 use pivotwell_catalog::TableDefinition;
 use pivotwell_operators::scan::Rules;
-use pivotwell_protocol::{Error, Format, Result, SqlState};
+use pivotwell_protocol::{Error, File, Format, Result, SqlState};
 
 use super::hive::{self, Conditions, Constants};
 use super::managed::{self, Manager};
@@ -155,6 +156,29 @@ impl Search {
         Error::new(SqlState::UNDEFINED_FILE, format!("there are no {format} files in {location}"))
             .with_hint("Names that start with \".\" or \"_\" are skipped, and so are notes such as README.md, and the parts of a COPY that has not ended.")
     }
+}
+
+/// Fails if a partition's folder is another's with an ending such as `.bak`. Alone, that is just a value.
+/// The `files` are in the order of their locations.
+pub fn check_partitions(files: &[File], location: &str) -> Result<()> {
+    let folders = files.iter().filter_map(|file| Some(file.location.rsplit_once('/')?.0)).dedup();
+    for folder in folders {
+        let mut below = folder;
+        while let Some((parent, name)) =
+            below.rsplit_once('/').filter(|_| below.len() > location.len())
+        {
+            if name.contains('=') && (is_backup(name) || ends_in(name, &UNFINISHED)) {
+                let stem = name.strip_suffix('~').or_else(|| Some(name.rsplit_once('.')?.0));
+                let original = format!("{parent}/{}/", stem.unwrap_or(name));
+                let next = files.get(files.partition_point(|file| file.location < original));
+                if next.is_some_and(|file| file.location.starts_with(&original)) {
+                    return Err(may_be_a_copy(parent, name, "has %2E for its dot"));
+                }
+            }
+            below = parent;
+        }
+    }
+    Ok(())
 }
 
 fn is_hidden(name: &str) -> bool {
