@@ -2,7 +2,9 @@
 
 import pytest
 
-from tests.fuzz import bounds, conditions, parameters, sessions, statements, windows
+from tests.fuzz import bounds, conditions, exports, parameters, sessions, statements, windows
+
+
 from tests.fuzz.expressions.run import servers
 from tests.fuzz.rounds import FIRST_VOLATILE_SEED, play
 
@@ -57,3 +59,10 @@ def test_parameters_agree_with_postgres(both):
 
 def test_random_windows_on_the_smallest_worker(tmp_path):
     assert windows.fuzz(tmp_path, range(1, 13)) == []
+
+
+@pytest.mark.parametrize("share", range(2))
+def test_exports_read_back_the_same(tmp_path, share):
+    """A sixth of the cases, with every shape among them."""
+    trips = exports.run(tmp_path, lambda number, _: number % 13 == share)
+    assert not trips.findings, "\n".join(trips.findings[:3])

@@ -13,6 +13,7 @@ import subprocess
 import threading
 import uuid
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
 
@@ -1011,3 +1012,140 @@ def test_c29_icebergs_metadata_takes_bounded_memory(new_cluster, catalog, tmp_pa
             attach_iceberg(db, catalog, name)
             db.execute("SELECT id FROM t")
         assert cluster.coordinator.peak_memory_bytes < 1500 << 20
+
+
+def test_f34_an_export_that_died_while_it_was_published_is_cleared_away(
+    new_cluster, store, tmp_path
+):
+    with new_cluster() as cluster:
+        with half_published(cluster, store, tmp_path, "s3://lake/f34/"):
+            with cluster.connect() as db, pytest.raises(psycopg.errors.DuplicateFile):
+                db.execute("COPY (SELECT 1) TO 's3://lake/f34/'")
+            cluster.coordinator.kill()
+        cluster.stop()
+        cluster.start()
+        with cluster.connect() as db:
+            db.execute("COPY (SELECT 7 AS id) TO 's3://lake/f34/' (FORMAT csv)")
+    assert store.objects("s3://lake/f34/") == {"part-00000.csv": b"7\n", "_SUCCESS": b""}
+
+
+@pytest.mark.parametrize("held", ["publishing", "part-00000.csv"])
+def test_f34_a_paused_export_and_its_successor_never_both_write(store, tmp_path, held):
+    """One that has begun to publish is left alone. One that has not wakes up to touch nothing."""
+    url, has_come, may_go = f"s3://lake/{uuid.uuid4().hex}/", threading.Event(), threading.Event()
+
+    def weather(request):
+        if request.method == "PUT" and request.path.endswith(held) and not has_come.is_set():
+            has_come.set()
+            may_go.wait(90)
+
+    def copy(coordinator, value: str) -> bool:
+        with cluster.connect(coordinator) as db, contextlib.suppress(psycopg.errors.DuplicateFile):
+            return bool(db.execute(f"COPY (SELECT '{value}') TO '{url}' (FORMAT csv)"))
+        return False
+
+    size = {"workers": 1, "coordinators": 2, "environment": s3.environment(store.url)}
+    with (
+        Cluster(tmp_path, ["s3://lake"], **size) as cluster,
+        store.under(weather),
+        ThreadPoolExecutor() as threads,
+        cluster.connect(cluster.coordinators[1]) as witness,
+    ):
+        first = threads.submit(copy, cluster.coordinators[0], "first")
+        wait_until(has_come.is_set, "the request")
+        cluster.coordinators[0].pause()
+        try:
+            running = "SELECT 1 FROM system.queries WHERE sql LIKE 'COPY%' AND finished_at IS NULL"
+            wait_until(lambda: not rows(witness, running), "the first to be given up")
+            second = copy(cluster.coordinators[1], "second")
+        finally:
+            cluster.coordinators[0].resume()
+            may_go.set()
+        assert (first.result(), second) == (held != "publishing", held == "publishing")
+    content = b"second\n" if second else b"first\n"
+    assert store.objects(url) == {"part-00000.csv": content, "_SUCCESS": b""}
+
+
+def test_f34_only_what_an_export_of_this_cluster_left_is_cleared_away(db, tmp_path):
+    for folder, names in enumerate([[f"_staging-{'0' * 56}/a"], ["_staging-1/a"], ["a.parquet"]]):
+        for name in ["part-00000.parquet", *names]:
+            write(tmp_path / str(folder) / name, id=[1])
+        with pytest.raises(psycopg.errors.DuplicateFile):
+            db.execute(f"COPY (SELECT 1) TO '{tmp_path}/{folder}/'")
+    assert sum(it.is_file() for it in tmp_path.rglob("*")) == 6
+
+
+@pytest.mark.parametrize(
+    ("target", "held"),
+    [("a.csv", "uploads"), ("a.csv", "partNumber"), ("a/", "list-type"), ("a/", "/part-")],
+)
+def test_c30_an_export_obeys_its_timeout_while_the_store_is_silent(db, store, target, held):
+    """And it is not published when the store answers after all."""
+    name, may_go = uuid.uuid4().hex, threading.Event()
+    db.execute("SET statement_timeout = '2s'")
+    with store.under(lambda it: None if held not in it.path or may_go.wait(90) else "drop"):
+        try:
+            with pytest.raises(psycopg.errors.QueryCanceled):
+                db.execute(f"COPY (SELECT 1) TO 's3://lake/{name}/{target}'")
+        finally:
+            may_go.set()
+    db.execute("RESET statement_timeout")
+    running = f"SELECT 1 FROM system.queries WHERE sql LIKE 'COPY%{name}%' AND finished_at IS NULL"
+    wait_until(lambda: not rows(db, running), "the export to end")
+    assert store.objects(f"s3://lake/{name}/") == {}
+
+
+def test_f37_a_uuid_is_exported_as_one(db, tmp_path):
+    one = uuid.uuid4()
+    db.execute(
+        f"COPY (SELECT v, ARRAY[v] l FROM (SELECT '{one}'::uuid v)) TO '{tmp_path}/a.parquet'"
+    )
+    assert duckdb.sql(f"FROM '{tmp_path}/a.parquet'").fetchall() == [(one, [one])]
+    attach(db, tmp_path, "(v TEXT, l TEXT[])")
+    assert rows(db, "SELECT v, l FROM t") == [(str(one), [str(one)])]
+
+
+def test_f38_an_exported_csv_file_is_read_in_place(db, tmp_path):
+    source = (
+        "SELECT i = 1 AS b, ARRAY[i, NULL] AS l, '[1]'::jsonb AS j FROM generate_series(1, 2) g(i)"
+    )
+    db.execute(f"COPY ({source}) TO '{tmp_path}/a.csv' (HEADER)")
+    attach(db, tmp_path, "(b bool, l int[], j jsonb)", "CSV")
+    assert rows(db, "SELECT * FROM t ORDER BY l") == rows(db, source)
+    db.execute("DROP TABLE t")
+    attach(db, tmp_path, kind="CSV")
+    assert rows(db, "SELECT b FROM t ORDER BY l") == [(True,), (False,)]
+
+
+def test_f38_the_greatest_unsigned_integer_is_loaded_from_csv(db, tmp_path):
+    write(tmp_path / "a.parquet", v=pa.array([2**64 - 1], pa.uint64()))
+    attach(db, tmp_path / "a.parquet")
+    db.execute(f"CREATE TABLE s AS SELECT * FROM t; COPY t TO '{tmp_path}/a.csv'")
+    db.execute(f"COPY s FROM '{tmp_path}/a.csv'")
+    assert rows(db, "SELECT v::text FROM s") == [(str(2**64 - 1),)] * 2
+
+
+def test_f39_a_staging_folder_of_somebody_else_hides_no_file(db, tmp_path, place):
+    for name in ("part-00000.parquet", "z.parquet", "_staging-march/part-00001.parquet"):
+        write(tmp_path / name, id=[1])
+    attach(db, place())
+    assert rows(db, "SELECT count(*) FROM t") == [(2,)]
+
+
+@pytest.mark.parametrize("ending", [".bak", ".tmp", "~"])
+def test_f39_a_copy_of_a_partition_doubles_no_row(db, tmp_path, place, ending):
+    for folder in ("region=north", f"region=south{ending}"):
+        write(tmp_path / folder / "day=1/a.parquet", id=[1])
+    attach(db, place())
+    assert rows(db, "SELECT max(region) FROM t") == [(f"south{ending}",)]
+    write(tmp_path / f"region=north{ending}/day=1/a.parquet", id=[1])
+    place()
+    with pytest.raises(psycopg.errors.WrongObjectType):
+        db.execute("SELECT count(*) FROM t")
+
+
+def test_f39_a_folder_gives_its_value_to_a_column_without_a_type(db, tmp_path):
+    write(tmp_path / "old.parquet", year=[2025])
+    attach(db, tmp_path)
+    write(tmp_path / "year=2026/new.parquet", year=pa.nulls(1))
+    assert rows(db, "SELECT year FROM t ORDER BY 1") == [(2025,), (2026,)]

@@ -14,6 +14,8 @@ use arrow::datatypes::{
     IntervalUnit, Schema, SchemaRef, TimeUnit,
 };
 use datafusion::common::Result;
+use parquet::basic::LogicalType;
+use parquet::schema::types::{Type as Node, TypePtr};
 use pivotwell_calendar::Interval;
 use pivotwell_protocol::{Error, Failure};
 
@@ -81,6 +83,28 @@ fn portable(values: ArrayRef) -> Result<ArrayRef> {
         _ => return Ok(values),
     };
     Ok(cast_strictly(&values, &to)?)
+}
+
+/// Says of a file's plain values of 16 bytes that they are UUIDs, which the library leaves unsaid.
+pub fn with_uuids(node: &TypePtr) -> parquet::errors::Result<TypePtr> {
+    let about = node.get_basic_info();
+    Ok(Arc::new(match node.as_ref() {
+        Node::GroupType { fields, .. } => {
+            let fields = fields.iter().map(with_uuids).collect::<Result<_, _>>()?;
+            Node::GroupType { basic_info: about.clone(), fields }
+        }
+        Node::PrimitiveType { physical_type, type_length: 16, .. }
+            if about.logical_type_ref().is_none() =>
+        {
+            Node::primitive_type_builder(about.name(), *physical_type)
+                .with_length(16)
+                .with_logical_type(Some(LogicalType::Uuid))
+                .with_repetition(about.repetition())
+                .with_id(about.has_id().then(|| about.id()))
+                .build()?
+        }
+        _ => return Ok(node.clone()),
+    }))
 }
 
 /// A duration is read as whole days and the rest, and a day is not always 24 hours.

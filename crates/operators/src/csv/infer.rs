@@ -38,7 +38,8 @@ impl Candidates {
             return;
         }
         let Ok(text) = str::from_utf8(text.trim_ascii()) else { return self.types.clear() };
-        self.has_digits_or_truth |= !is_float_word(text);
+        // Nothing but `f` is as likely a code as a column of falsehoods.
+        self.has_digits_or_truth |= !is_float_word(text) && text != "f";
         let number = Number::parse(text).filter(|it| it.exponent.is_empty());
         if let Some(number) = &number {
             self.whole_digits = self.whole_digits.max(number.whole.len());
@@ -73,7 +74,10 @@ impl Candidates {
 pub(super) fn keeps(data_type: &DataType, text: &str) -> bool {
     let number = || Number::parse(text);
     match data_type {
-        DataType::Boolean => ["true", "false"].iter().any(|it| text.eq_ignore_ascii_case(it)),
+        DataType::Boolean => {
+            matches!(text, "t" | "f")
+                || ["true", "false"].iter().any(|it| text.eq_ignore_ascii_case(it))
+        }
         DataType::Int64 => number().is_some() && text.parse::<i64>().is_ok(),
         DataType::Float64 => {
             is_float_word(text) || number().is_some_and(|it| it.fits_a_float(text))

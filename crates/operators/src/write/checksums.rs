@@ -9,14 +9,17 @@ use std::io::{self, Write};
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
 use parquet::column::writer::ColumnCloseResult;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{FooterTail, ParquetMetaData};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::types::SchemaDescriptor;
 
+use crate::intervals::with_uuids;
 use crate::storage::Seal;
 use crate::thrift;
 
@@ -26,6 +29,7 @@ const NEXT_NUMBER: u8 = 0x15;
 pub struct CheckedWriter<W: Write + Send> {
     pub file: SerializedFileWriter<Sink<W>>,
     schema: SchemaRef,
+    leaves: SchemaDescriptor,
     properties: WriterProperties,
     group: Option<ArrowWriter<Vec<u8>>>,
 }
@@ -52,14 +56,21 @@ impl<W: Write> Write for Sink<W> {
 impl<W: Write + Send> CheckedWriter<W> {
     pub fn new(out: W, schema: SchemaRef, properties: WriterProperties) -> Result<Self> {
         let sink = Sink { out, end: None };
-        let whole = ArrowWriter::try_new(sink, schema.clone(), Some(properties.clone()))?;
+        let leaves = ArrowSchemaConverter::new().convert(&schema)?;
+        let leaves = SchemaDescriptor::new(with_uuids(&leaves.root_schema_ptr())?);
+        let whole = writer(sink, &schema, &leaves, &properties)?;
         let properties = properties.into_builder().set_max_row_group_row_count(None).build();
-        Ok(Self { file: whole.into_serialized_writer()?.0, schema, properties, group: None })
+        Ok(Self {
+            file: whole.into_serialized_writer()?.0,
+            schema,
+            leaves,
+            properties,
+            group: None,
+        })
     }
 
     pub fn write(&mut self, batch: &RecordBatch) -> Result<()> {
-        let begin =
-            || ArrowWriter::try_new(Vec::new(), self.schema.clone(), Some(self.properties.clone()));
+        let begin = || writer(Vec::new(), &self.schema, &self.leaves, &self.properties);
         let group = self.group.take().map_or_else(begin, Ok)?;
         let group = self.group.insert(group);
         group.write(batch)?;
@@ -110,6 +121,20 @@ impl<W: Write + Send> CheckedWriter<W> {
         sink.flush()?;
         Ok(metadata)
     }
+}
+
+fn writer<W: Write + Send>(
+    out: W,
+    schema: &SchemaRef,
+    leaves: &SchemaDescriptor,
+    properties: &WriterProperties,
+) -> Result<ArrowWriter<W>> {
+    let options = ArrowWriterOptions::new().with_parquet_schema(leaves.clone());
+    ArrowWriter::try_new_with_options(
+        out,
+        schema.clone(),
+        options.with_properties(properties.clone()),
+    )
 }
 
 /// One chunk of a `file`, as if it began a file of its own.

@@ -32,6 +32,10 @@ pub fn cast(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     if widens(from, to) || is_relabelling {
         return Ok(cast_strictly(values, to)?);
     }
+    // SQL has no such type, and casts to it as to `bigint`, which lacks half of its values.
+    if *to == DataType::UInt64 {
+        return Ok(cast_strictly(&cast(values, &DataType::Decimal128(20, 0))?, to)?);
+    }
     let values = &change_deeply(values, &|part| match part.data_type() {
         // The zone that a writer has noted is no part of the value.
         DataType::Timestamp(unit, Some(_)) => {

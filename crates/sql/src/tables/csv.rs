@@ -7,10 +7,11 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use pivotwell_catalog::{Statistics, TableDefinition};
+use pivotwell_operators::batch::is_json;
 use pivotwell_operators::csv::{Candidates, Records, for_each_field, names_in, places_in};
 use pivotwell_operators::storage::to_error;
 use pivotwell_planner::query::ListedFile;
@@ -117,12 +118,18 @@ fn listed(rows: Rows, file: File) -> ListedFile {
 /// The same columns, in the types in which they are decoded.
 fn readable(schema: &Schema) -> Result<SchemaRef> {
     let fields = schema.fields().iter().map(|field| match column_type(field.data_type()) {
-        nested if nested.is_nested() => {
+        nested if !has_text(&nested) => {
             Err(Error::unsupported(format!("the type of column \"{}\" in CSV", field.name())))
         }
         plain => Ok(Field::new(field.name(), plain, true)),
     });
     Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
+}
+
+/// Whether a text can be cast to it.
+fn has_text(data_type: &DataType) -> bool {
+    let is_plain = |it: &DataType| !it.is_nested() || is_json(it);
+    is_plain(data_type) || matches!(data_type, DataType::List(item) if is_plain(item.data_type()))
 }
 
 /// The size of some whole records.

@@ -201,12 +201,15 @@ fn holds(wanted: &DataType, stored: &DataType, declared: bool) -> bool {
         };
         return combine_nested(&wanted, &found, inner).is_some();
     }
-    let is_span = matches!(
-        (&found, &wanted),
-        (DataType::Time32(_) | DataType::Time64(_), DataType::Interval(_))
-    );
-    let like = pivotwell_dialect::provisional_type(&wanted);
-    let casts = || found.is_string() || is_span || can_cast_types(&found, &like);
+    // SQL has casts that Arrow lacks.
+    let casts = || match (&found, &wanted) {
+        (DataType::Time32(_) | DataType::Time64(_), DataType::Interval(_)) => true,
+        (DataType::Interval(_) | DataType::Duration(_), DataType::Time64(_)) => true,
+        (from, to) if *from == pivotwell_dialect::UUID && to.is_string() => true,
+        (from, to) => {
+            from.is_string() || can_cast_types(from, &pivotwell_dialect::provisional_type(to))
+        }
+    };
     widens(&found, &wanted) || (declared && casts())
 }
 
