@@ -9,3 +9,6 @@
 **Test.** `test_f17_…` in `tests/bugs/`.
 
 **Cost.** fastparquet's timestamps that hold no NULL skip nothing by their bounds.
+
+**Second try.** Two neighbours were wrong, and are fixed. The bounds of `infinity` in nanoseconds ruled it out of `v >
+'2263-01-01'`, so they are dropped. fastparquet's `NaT` in `INT96` was a time of 1677, and is NULL.

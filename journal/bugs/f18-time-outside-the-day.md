@@ -9,3 +9,5 @@
 **Test.** `test_f18_…` in `tests/bugs/`.
 
 **Cost.** A pass over each column of times.
+
+**Second try.** Milliseconds and lists were refused too. A list could not be declared as `INTERVAL[]`, and now can.

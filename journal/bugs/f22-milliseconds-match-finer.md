@@ -14,3 +14,6 @@ also replaces the special case in `holding_constants`.
 
 **Second try.** 15 forms, among them `IN`, `nullif`, `greatest`, rows and `@>`, on timestamps and times of
 milliseconds. None matched the finer constant.
+
+**Third try.** 20 more forms on seven kinds of coarse values. `UNION` cut a quoted constant to a time of milliseconds,
+and now uses `for_quoted` too.

@@ -13,3 +13,6 @@ rows.
 **Test.** `test_f29_…` in `tests/bugs/`.
 
 **Cost.** None.
+
+**Second try.** fastparquet with `has_nulls='infer'` writes a boolean for whether a column is optional. pyarrow read
+such files, and we called them corrupt. The field is now mended too.

@@ -1149,3 +1149,57 @@ def test_f39_a_folder_gives_its_value_to_a_column_without_a_type(db, tmp_path):
     attach(db, tmp_path)
     write(tmp_path / "year=2026/new.parquet", year=pa.nulls(1))
     assert rows(db, "SELECT year FROM t ORDER BY 1") == [(2025,), (2026,)]
+
+
+@pytest.mark.parametrize(("select", "row"), [("*", (2, "Oslo")), ("city", ("Oslo",))])
+def test_g14_a_column_of_one_old_file_among_very_many_is_found(db, tmp_path, select, row):
+    write(tmp_path / "first.parquet", id=[1])
+    attach(db, tmp_path)
+    for number in range(4_200):
+        os.link(tmp_path / "first.parquet", tmp_path / f"{number}.parquet")
+    write(tmp_path / "2100a.parquet", id=[2], city=["Oslo"])
+    os.utime(tmp_path / "2100a.parquet", (0, 0))
+    assert rows(db, f"SELECT {select} FROM t WHERE id = 2") == [row]
+
+
+@pytest.mark.parametrize(("value", "test"), [("infinity", "> '2263"), ("-infinity", "< '1600")])
+def test_f17_infinity_in_nanoseconds_is_not_skipped_by_its_bounds(db, tmp_path, value, test):
+    duckdb.sql(f"COPY (SELECT '{value}'::timestamp_ns AS v) TO '{tmp_path}/a.parquet'")
+    attach(db, tmp_path)
+    with may_refuse():
+        assert rows(db, f"SELECT count(*) FROM t WHERE v {test}-01-01'") == [(1,)]
+
+
+def test_f17_fastparquets_nat_in_int96_is_null(db, tmp_path):
+    schema = pa.schema([pa.field("v", pa.timestamp("ns"), nullable=False)])
+    table = pa.table([pa.array([7, 0], pa.timestamp("ns"))], schema=schema)
+    plain = {"compression": "none", "use_dictionary": False, "store_schema": False}
+    file = parquet.written(table, use_deprecated_int96_timestamps=True, **plain)
+    days, nanoseconds = divmod(-(2**63), 86_400 * 10**9)
+    seven, nat = (struct.pack("<qi", n, 2_440_588 + d) for n, d in [(7, 0), (nanoseconds, days)])
+    file = forged(file.replace(seven, nat), writer=b"fastparquet-python")
+    (tmp_path / "a.parquet").write_bytes(file)
+    attach(db, tmp_path)
+    assert rows(db, "SELECT v::text FROM t ORDER BY v") == [("1970-01-01 00:00:00",), (None,)]
+
+
+def test_f18_a_list_of_times_outside_the_day_can_be_declared_as_intervals(db, tmp_path):
+    times = pa.array([-5_000_000]).view(pa.time64("us"))
+    write(tmp_path / "a.parquet", l=pa.ListArray.from_arrays([0, 1], times))
+    attach(db, tmp_path, "(l INTERVAL[])")
+    assert rows(db, "SELECT l[1]::text FROM t") == [("-00:00:05",)]
+
+
+def test_f22_a_union_cuts_no_constant_to_a_time_of_milliseconds(db, tmp_path):
+    write(tmp_path / "a.parquet", v=pa.array([1], pa.time32("ms")))
+    attach(db, tmp_path)
+    assert len(rows(db, "SELECT v FROM t UNION SELECT '00:00:00.0012'")) == 2
+
+
+def test_f29_a_boolean_says_whether_a_column_of_fastparquets_is_optional(db, tmp_path):
+    schema = pa.schema([pa.field("a", pa.int64(), nullable=False), ("b", pa.int64())])
+    file = parquet.written(pa.table({"a": [1], "b": [None]}, schema), store_schema=False)
+    changes = [(b"\x25\0\x18\1a", b"\x22\x18\1a"), (b"\x25\2\x18\1b", b"\x21\x18\1b")]
+    (tmp_path / "a.parquet").write_bytes(forged(file, *changes))
+    attach(db, tmp_path)
+    assert rows(db, "SELECT a, b FROM t") == [(1, None)]

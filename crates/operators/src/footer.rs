@@ -10,7 +10,9 @@ use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, Schema, SchemaRe
 use datafusion::datasource::file_format::parquet::Int96Coercer;
 use parquet::arrow::ARROW_SCHEMA_META_KEY;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
-use parquet::basic::{ColumnOrder, ConvertedType, Encoding, SortOrder, Type};
+use parquet::basic::{
+    ColumnOrder, ConvertedType, Encoding, LogicalType, SortOrder, TimeUnit as Unit, Type,
+};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{
     ColumnChunkMetaData, FileMetaData, ParquetMetaData, RowGroupMetaData,
@@ -217,7 +219,13 @@ fn is_doubtful(file: &FileMetaData, leaf: usize, chunk: &ColumnChunkMetaData) ->
         return true;
     }
     let is_shifted = |least: i64| !Calendar::of(column, file).spares(least, column);
+    // As a time of 2262, DuckDB's `infinity` would be below later constants.
+    let has_infinity = |bounds: &ValueStatistics<i64>| {
+        (bounds.min_opt() == Some(&-i64::MAX) || bounds.max_opt() == Some(&i64::MAX))
+            && matches!(column.logical_type_ref(), Some(LogicalType::Timestamp(it)) if it.unit == Unit::NANOS)
+    };
     match chunk.statistics() {
+        Some(Statistics::Int64(bounds)) if has_infinity(bounds) => true,
         Some(Statistics::Int32(bounds))
             if bounds.min_opt().is_some_and(|&it| it < 0 && is_shifted(it.into())) =>
         {

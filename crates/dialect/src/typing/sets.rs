@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, TimeUnit};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::functions_aggregate::expr_fn::count;
@@ -13,11 +13,12 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
 
+use super::composite::for_quoted;
 use super::expr::{coerce, convert};
 use super::implicit::{Meeting, is_quoted};
 use super::keys::key_of;
 use super::text::{as_padded, common_width, has_own_spaces, meet_as_characters, without_padding};
-use super::unify::{common_type, is_coarse, meet};
+use super::unify::{common_type, meet};
 use crate::algebra::{
     aggregate, columns, contains, join, map_inputs, named, narrow, number_rows, one_row, project,
     take, union,
@@ -182,12 +183,7 @@ fn read_constants(mut inputs: Vec<&mut Arc<LogicalPlan>>, operation: &str) -> Re
         let mut types = typed.map(|input| input.schema().field(at).data_type());
         let common =
             types.try_fold(DataType::Null, |common, next| widen(common, next, operation))?;
-        let common = match common {
-            DataType::Timestamp(_, ref zone) if is_coarse(&common) => {
-                DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
-            }
-            other => other,
-        };
+        let common = if common.is_temporal() { for_quoted(&common) } else { common };
         for input in inputs.iter_mut().filter(|_| !common.is_null() && !common.is_string()) {
             if let (Some(constant), LogicalPlan::Projection(select)) =
                 (quoted(input), input.as_ref())

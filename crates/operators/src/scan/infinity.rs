@@ -27,12 +27,19 @@ pub(super) fn refuse(
         let what = format!("an infinite date or timestamp in column \"{name}\" of {location}");
         return Err(Error::unsupported(what).with_hint("Write NULL or a far date in its place."));
     }
-    if !(matches!(wanted, DataType::Interval(_)) || wanted.is_integer()) && leaves_the_day(&data) {
+    if !holds_lengths(wanted) && leaves_the_day(&data) {
         let message = format!("column \"{name}\" of {location} has a time outside the day");
         return Err(Error::new(SqlState::DATETIME_FIELD_OVERFLOW, message)
             .with_hint("If it is a length of time, declare the column as INTERVAL."));
     }
     Ok(())
+}
+
+fn holds_lengths(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::List(item) => holds_lengths(item.data_type()),
+        other => matches!(other, DataType::Interval(_)) || other.is_integer(),
+    }
 }
 
 fn may_hold(data_type: &DataType) -> bool {

@@ -28,6 +28,8 @@ pub enum Calendar {
     JulianInSomeZone,
     /// Gregorian, and the least integer is pandas' `NaT`, in a column that can hold no NULL.
     WithNat,
+    /// The same in `INT96`, where that is so many nanoseconds.
+    WithNatInNanoseconds,
 }
 
 impl Calendar {
@@ -37,8 +39,12 @@ impl Calendar {
             let note = notes.find(|it| it.key.strip_prefix("org.apache.spark.") == Some(key))?;
             Some(note.value.as_deref().unwrap_or_default())
         };
-        if is_written_by(file, "fastparquet") && leaf.max_def_level() == 0 && is_timestamp(leaf) {
-            return Self::WithNat;
+        if is_written_by(file, "fastparquet") && leaf.max_def_level() == 0 {
+            return match leaf.physical_type() {
+                Type::INT96 => Self::WithNatInNanoseconds,
+                _ if is_timestamp(leaf) => Self::WithNat,
+                _ => Self::Gregorian,
+            };
         }
         // Early Sparks noted their schema, and no version.
         let version = note("version").or(note("sql.parquet.row.metadata").map(|_| "1"));
@@ -106,9 +112,14 @@ fn rebase(data: ArrayData, leaves: &mut slice::Iter<Calendar>) -> Option<ArrayDa
     let (calendar, values) = (*leaves.next()?, make_array(data));
     Some(match values.data_type() {
         _ if calendar == Calendar::Gregorian => values.to_data(),
-        DataType::Timestamp(..) if calendar == Calendar::WithNat => {
-            let is_nat =
-                eq(&cast(&values, &DataType::Int64).ok()?, &Int64Array::new_scalar(i64::MIN));
+        DataType::Timestamp(unit, _)
+            if matches!(calendar, Calendar::WithNat | Calendar::WithNatInNanoseconds) =>
+        {
+            let nat = match calendar {
+                Calendar::WithNat => i64::MIN,
+                _ => i64::MIN.div_euclid(in_a_day(TimeUnit::Nanosecond) / in_a_day(*unit)),
+            };
+            let is_nat = eq(&cast(&values, &DataType::Int64).ok()?, &Int64Array::new_scalar(nat));
             nullif(&values, &is_nat.ok()?).ok()?.to_data()
         }
         DataType::Timestamp(unit, _) => {

@@ -33,6 +33,7 @@ const MOST_INDEX_BYTES: u64 = 16 << 20;
 /// The library walks a schema by recursion.
 const DEEPEST_SCHEMA: usize = 200;
 const LONGEST_DICTIONARY_HEADER: i64 = 100;
+const THRIFT_I32: u8 = 5;
 
 pub enum FooterError {
     Unreadable(Failure),
@@ -175,11 +176,12 @@ fn check_counts(footer: &[u8]) -> Option<()> {
     is_sound.ok()??.then_some(())
 }
 
-/// Gives the fields that the library would fail on ids that it passes over.
+/// Mends the fields that the library would fail on.
 ///
 /// - Dremio had a list of its own as field 15 of a column's metadata, before the format gave that id
-///   to a number. The library does not look at a field's type.
-/// - Other readers take a count of -1 NULLs for none known. The bounds after it go with it.
+///   to a number. The library does not look at a field's type, so it gets an id that is passed over.
+/// - So does a count of -1 NULLs, which other readers take for none known. The bounds go with it.
+/// - fastparquet, with `has_nulls='infer'`, says with a boolean whether a column is optional.
 fn without_foreign_fields(footer: &[u8]) -> Option<Vec<u8>> {
     struct Shared<'a>(&'a Cell<&'a [u8]>);
     impl Read for Shared<'_> {
@@ -188,18 +190,26 @@ fn without_foreign_fields(footer: &[u8]) -> Option<Vec<u8>> {
             rest.read(into).inspect(|_| self.0.set(rest))
         }
     }
-    let (rest, mut mended) = (Cell::new(footer), footer.to_vec());
+    let (rest, mut mended, mut copied) = (Cell::new(footer), Vec::new(), 0);
     let walked = thrift::walk(&mut Shared(&rest), |path, item| {
-        let just_read = match (path, item) {
-            ([4, 1, 3, 15], Item::List(..15)) | ([4, 1, 3, 12, 3], Item::Number(-1)) => 1,
-            ([4, 1, 3, 15], Item::List(count)) => 2 + count.ilog2() as usize / 7,
+        // A field's tag has the step from the last id in its high bits, and its type in the low ones.
+        let end = footer.len() - rest.get().len();
+        let unknown = |length: usize| (end - length - 1, vec![footer[end - length - 1] | 0xf0]);
+        let (tag, new) = match (path, item) {
+            ([4, 1, 3, 15], Item::List(..15)) | ([4, 1, 3, 12, 3], Item::Number(-1)) => unknown(1),
+            ([4, 1, 3, 15], Item::List(count)) => unknown(2 + count.ilog2() as usize / 7),
+            // A boolean is all in its tag, and a number this small has no high bits.
+            ([2, 3], Item::Number(truth @ 0..=1)) if footer[end - 1] > 0x0f => {
+                (end - 1, vec![footer[end - 1] & 0xf0 | THRIFT_I32, 2 * truth as u8])
+            }
             _ => return ControlFlow::Continue(()),
         };
-        // The field's tag is before that, and has the step from the last id in its high bits.
-        mended[footer.len() - rest.get().len() - just_read - 1] |= 0xf0;
-        ControlFlow::<()>::Continue(())
+        let Some(between) = footer.get(copied..tag) else { return ControlFlow::Break(()) };
+        mended.extend(between.iter().chain(&new));
+        copied = tag + 1;
+        ControlFlow::Continue(())
     });
-    (walked.is_ok() && mended != footer).then_some(mended)
+    (matches!(walked, Ok(None)) && copied > 0).then(|| [&mended, &footer[copied..]].concat())
 }
 
 /// Before version 1.2.9, parquet-mr left the header of a dictionary out of its chunk's size
