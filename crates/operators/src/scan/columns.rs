@@ -97,13 +97,12 @@ impl Columns {
             let name = file.binding.stored.columns.field(*field).name();
             let location = &file.handle.file().location;
             let mut checked = |values: ArrayRef| {
-                infinity::refuse(&values, data_type, name, file).map_err(fail)?;
-                match claims.as_mut().map_or(Ok(None), |it| it.broken_by(&values))? {
-                    None => Ok(values),
-                    Some(claim) => Err(file.handle.undecodable(format!(
+                if let Some(claim) = claims.as_mut().map_or(Ok(None), |it| it.broken_by(&values))? {
+                    return Err(file.handle.undecodable(format!(
                         "The values of column \"{name}\" contradict its {claim} in the footer."
-                    ))),
+                    )));
                 }
+                infinity::refuse(&values, data_type, name, file).map(|()| values).map_err(fail)
             };
             let conform = |column| in_type(column, data_type, file, *field);
             let column = match origin {
