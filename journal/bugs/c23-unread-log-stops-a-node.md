@@ -11,3 +11,6 @@ waits for that for 100 ms at most, and not at all while the reader is behind.
 **Test.** `test_c23_…` in `tests/bugs/test_stability.py`.
 
 **Cost.** A reader that falls 1,024 lines behind misses the further ones.
+
+**Second try.** A worker and a coordinator were started with both outputs on a pipe that was already full. Each served
+queries, and stopped cleanly on SIGTERM.

@@ -10,3 +10,6 @@ worker was down, it was passed to the worker on its return, which receives it ou
 **Test.** `test_c24_…` in `tests/bugs/test_stability.py`.
 
 **Cost.** None.
+
+**Second try.** Two large queries, a large `CREATE TABLE AS` and a small query waited together. The three were
+refused, and the small one ran.

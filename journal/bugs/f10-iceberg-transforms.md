@@ -14,3 +14,6 @@ truncated integer also admits the partitions to which a writer may have wrapped.
 
 **Second try.** 350 random conditions around 1970, under `hour`, `day`, `month`, `year` and `identity`, agreed
 with a stored copy.
+
+**Third try.** 2,170 conditions on nine types under 32 partitionings, with extreme values and in a zone with a half
+hour, agreed with a stored copy.

@@ -12,3 +12,5 @@
 
 **Second try.** Such NaNs in a fixed-size list, a large list of `real`, a map, a list of structs and a
 dictionary were all above zero.
+
+**Third try.** Lists of half floats, keys of a map, and texts or lists that are cast to floats: one NaN, above zero.

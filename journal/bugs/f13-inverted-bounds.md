@@ -10,3 +10,5 @@ column with a dictionary.
 **Test.** `test_f13_…` in `tests/bugs/`.
 
 **Cost.** Such columns skip nothing.
+
+**Second try.** 864 filters on files of fastparquet itself gave the right rows. Forged footers found f35 and f36.

@@ -9,3 +9,6 @@
 **Test.** `test_f14_…` in `tests/bugs/`.
 
 **Cost.** None.
+
+**Second try.** Hexadecimal with a space, escapes, `bytea[]` in CSV and a dictionary in Parquet were read as `CAST`
+reads them.

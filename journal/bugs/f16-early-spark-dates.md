@@ -9,3 +9,6 @@
 **Test.** `test_f16_…` in `tests/bugs/`.
 
 **Cost.** Timestamps before 1900 in such files are refused, as in other legacy files.
+
+**Second try.** Dates in a list and a struct, under a filter and declared as text, with four kinds of notes, were as
+Spark means them.

@@ -12,3 +12,5 @@
 
 **Second try.** `timestamp(0)`, `timestamptz(0)` and an array of the first went out to Parquet and back
 unchanged.
+
+**Third try.** A `uuid` was exported as plain bytes (f37).

@@ -19,3 +19,5 @@ minutes.
 
 **Second try.** Five exports each of CSV and Parquet, to a disk and to a bucket, beside three readers. In the
 bucket, writes were cut, lost or refused at random. Every count was of whole exports.
+
+**Third try.** Somebody else's `_staging-x` hid files (f39).

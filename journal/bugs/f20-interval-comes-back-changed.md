@@ -11,3 +11,7 @@ converted.
 **Test.** `test_f20_…` in `tests/bugs/`.
 
 **Cost.** Such intervals need `justify_hours`, or a cast to text, or CSV.
+
+**Second try.** Intervals in arrays, structs and maps came back or were refused, from the coordinator and from
+workers. DuckDB reads a duration as a count. No type of Parquet is an interval to both it and pyarrow, and
+`docs/lake.md` says so.

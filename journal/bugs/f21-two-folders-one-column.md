@@ -9,3 +9,6 @@
 **Test.** `test_f21_…` in `tests/bugs/`.
 
 **Cost.** None.
+
+**Second try.** Late, three levels apart and for a column that is no partition, in a bucket too: refused. The same
+value twice is read.

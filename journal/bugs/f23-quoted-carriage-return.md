@@ -10,3 +10,6 @@ rows, and so was a NUL.
 **Test.** `test_f23_…` in `tests/bugs/`.
 
 **Cost.** One more `memchr` over each record. Files with a NUL are refused.
+
+**Second try.** `\r` and `\r\n` in texts, alone and in arrays, went out and back under four sets of options, also into
+PostgreSQL.

@@ -9,3 +9,6 @@
 **Test.** `test_f24_…` in `tests/bugs/`.
 
 **Cost.** One request for each empty object that is named as data.
+
+**Second try.** Marks named `m.csv/` and `x.bak/` were passed over. A key that ends in a slash and has content fails
+the query with `58P01`.

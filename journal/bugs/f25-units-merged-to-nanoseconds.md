@@ -11,3 +11,5 @@ read, by name.
 **Test.** `test_f25_…` in `tests/bugs/`.
 
 **Cost.** Such a mix of files with no bounds must be declared.
+
+**Second try.** Inside a list it is refused too. A late file that does not fit fails the read by name.

@@ -9,3 +9,5 @@
 **Test.** `test_f26_…` in `tests/bugs/`.
 
 **Cost.** The location of a new table shows its slash. Older tables are read as before.
+
+**Second try.** `s3a://`, `COPY … FROM`, and the object and the folder side by side each read what was named.

@@ -9,3 +9,5 @@
 **Test.** `test_f27_…` in `tests/bugs/`.
 
 **Cost.** Such files skip nothing by their strings.
+
+**Second try.** `tests/fuzz/bounds.py` forges it for texts and decimals. No filter gave other rows.

@@ -10,3 +10,5 @@ the group cannot be kept, its rights are not either.
 **Test.** `test_f28_…` in `tests/bugs/`.
 
 **Cost.** None.
+
+**Second try.** Through a link, and over a file of mode 0400, the mode was kept. So was that of an empty folder.

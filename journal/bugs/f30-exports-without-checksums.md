@@ -11,3 +11,6 @@ each header. pyarrow verifies them.
 
 **Cost.** Two more copies of each row group, and groups of about 16 MiB in place of 32. Format: exports have
 page checksums.
+
+**Second try.** Each bit of the page headers and of both ends of an export was flipped in turn. Of 1,576 files, 1,337
+were refused and 239 gave the right rows. The footer was not covered (f32).

@@ -16,3 +16,5 @@ have no `.0`. Exports of the refused types must cast them to text.
 
 **Second try.** Awkward values of 28 types went out and back, with five sets of CSV options, as a file and as
 a folder, between different zones. All came back the same.
+
+**Third try.** `tests/fuzz/exports.py` found f38.

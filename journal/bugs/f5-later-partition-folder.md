@@ -14,3 +14,6 @@ out. The program now marks the true partition columns.
 
 **Second try.** Late folders of three levels, with a date, an escaped text and Hive's NULL, gave the right
 values. A folder `DAY=1` did not name the column `day`, which is f31.
+
+**Third try.** Late folders beside declared columns, under `IS NULL`, with a column that grew later, and in CSV. A
+column of type `null` ignored its folder (f39).

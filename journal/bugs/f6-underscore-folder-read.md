@@ -15,3 +15,5 @@ until it is made again. CSV has no partitions, so such folders are always hidden
 
 **Second try.** `_day=1` and `.day=1` were passed over. `day=1.bak` and `day=1~` failed the query, since they
 are no numbers.
+
+**Third try.** The same at `CREATE`, in CSV and in a bucket held. `region=north.bak` doubled rows (f39).

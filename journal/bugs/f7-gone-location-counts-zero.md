@@ -10,3 +10,6 @@ lists all.
 **Test.** `test_f7_…` in `tests/bugs/`.
 
 **Cost.** One more look for a query of an empty partition, and a whole listing if no file is remembered.
+
+**Second try.** Two levels of partitions under six conditions, with only a hidden file or a folder's mark left, on a
+disk and in a bucket: always `58P01`.

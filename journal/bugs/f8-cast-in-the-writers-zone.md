@@ -12,3 +12,7 @@
 
 **Second try.** Declared `timestamp`, `time`, `date` of a dictionary and `date[]`, read in a third zone, were
 all as in UTC.
+
+**Third try.** 26 types of files were declared as each of 24, alone, in a list and through `COPY`, and held against
+`CAST`. No value differed, but that bytes declared as text are that text, as documented. Two casts were refused
+needlessly (f37), and a plain `numeric` did not hold the greatest unsigned integer.

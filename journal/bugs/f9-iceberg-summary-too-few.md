@@ -9,3 +9,6 @@
 **Test.** `test_f9_…` in `tests/bugs/`.
 
 **Cost.** A filtered scan that keeps every file no longer counts the table for `system.table_statistics`.
+
+**Second try.** `tests/fuzz/bounds.py` forges every total of the summary, too low and too high. No filter gave other
+rows.

@@ -9,3 +9,6 @@
 **Test.** `test_g16_…` in `tests/bugs/`.
 
 **Cost.** None.
+
+**Second try.** Each of the eight kinds of write of an export was denied, and failed for good. The states were `42501`
+and `58030`, and nothing was left.

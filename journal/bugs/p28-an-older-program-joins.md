@@ -11,3 +11,6 @@ for the protocol would have been forgotten again, and would not cover plans and 
 
 **Cost.** Nodes of different sources never mix, also where they could have. An upgrade stops the coordinators first, as the
 documents have always asked.
+
+**Second try.** Real programs of `2a11e0a` and `8357d6af` were started as a worker and as a second coordinator. All
+four were refused, and queries went on.

@@ -12,3 +12,6 @@ simpler, but would have cut off their shell in mid-answer.
 
 **Cost.** One more column in the catalog's `users`, and a longer token. Earlier tokens are still taken. Logging out is a
 commit, so it fails while the catalog is away. A user's 257th logout within two days ends all their tokens.
+
+**Second try.** With two coordinators on PostgreSQL: four respellings of an ended cookie, twenty logouts at once
+through both, and changes of the user afterwards. Every ended cookie got 401 from both, and the others 200.

@@ -10,3 +10,6 @@
 **Tests.** `test_x22_…` in `tests/bugs/test_admitted.py`.
 
 **Cost.** A script that watches those columns must log in as an administrator.
+
+**Second try.** A filter on the two columns, `system.tables`, `/api/overview` and `/metrics` gave an analyst no size
+of what is stored.
