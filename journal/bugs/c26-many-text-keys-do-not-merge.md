@@ -15,6 +15,3 @@ already given out, up to 2 MiB. So the merge needs megabytes for each key, howev
 **Second try.** Keys of `text[]`, and `EXCEPT ALL`, ran. With 40 keys of `bytea` the scan was refused once, on a loaded
 machine, and ran three times of three later. It needs a page of each column at once, 38 MiB, which is the limit that
 `docs/memory.md` states.
-
-**Second try.** 40 keys of text, `bytea` and `text[]` under `DISTINCT`, `EXCEPT ALL` and `GROUPING SETS`. Eight were
-right. `GROUPING SETS` of `bytea` failed with `53200`, in its scan.

@@ -10,6 +10,7 @@ export may be refused only for a reason in `REFUSALS`.
 import argparse
 import contextlib
 import itertools
+import re
 import sys
 import tempfile
 import uuid
@@ -137,7 +138,11 @@ class Case:
 
     def texts(self, db: psycopg.Connection, query: str) -> list[bytes | None]:
         result = db.execute(f"SELECT {self.shown} FROM ({query}) AS it ORDER BY id").pgresult
-        return [result.get_value(row, 0) for row in range(result.ntuples)]
+        texts = [result.get_value(row, 0) for row in range(result.ntuples)]
+        # A column of Parquet has one scale, and a plain `numeric` one for each value.
+        if self.name.split()[0] == "numeric":
+            return [it and re.sub(rb"(\.\d*[1-9])0+\b|\.0+\b", rb"\1", it) for it in texts]
+        return texts
 
 
 def cases(db: psycopg.Connection, folder: Path) -> Iterator[Case]:
