@@ -12,6 +12,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | Question | Outcome |
 |---|---|
 | [How can a running join change its plan?](remaining-work.md) | The plan is rewritten to be only the work that remains, so a pivot has nothing to compensate. |
+| [Which errors does an answer need?](deferred-errors.md) | An error travels with its row, and is raised only if the row gets far enough. |
 | [What saves a query when the sample is wrong?](running-joins.md) | Each running slice is projected by itself, a half-written exchange can be split at, and changes are earned with work. |
 | [How can the order matter less?](order-matters-less.md) | Each row chooses its next join, which cures cycles. Reducing all inputs first was built and taken out. |
 | [What runs first?](what-runs-first.md) | Scouts, and then build sides. Under random lies TPC-H moved 3.3 GB, against 16.3 with all at once. |

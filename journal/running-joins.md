@@ -78,6 +78,5 @@ long or the catalog has been caught out.
 
 ## What is left
 
-A condition or a key that can raise an error still waits for all tables that are written before it, also in
-a list of commas, where the user meant no order. With an explosion among those it cost 4 to 10 times the best
-order. Deferring the error with the row would mend it.
+A condition or a key that can raise an error waited for all tables that are written before it. With an explosion among
+those it cost 4 to 10 times the best order. Now [its error is deferred](deferred-errors.md), though not yet in every join.

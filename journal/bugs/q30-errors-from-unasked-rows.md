@@ -14,5 +14,4 @@ values.
 **Cost.** No predicate is pushed into a materialized query, as in PostgreSQL. Such a subquery has one more join, and
 reads its outer rows twice, and keeps the joined rows. Not timed.
 
-**Tried and left.** An overflow in a row that no outer row asks for is still raised. Guarding all arithmetic would give
-most subqueries that join.
+**Second try.** Overflows, other functions and the subquery's own conditions still failed: q53.

@@ -1,11 +1,16 @@
-# q49, L19: an error in a value that is not needed goes unraised (open)
+# q49, L19: an error was raised or not, as the plan had it
 
-**How it showed.** With `n` at 0, `SELECT count(*) FROM (SELECT 1 / n FROM t ORDER BY 1) z` gives 1, where PostgreSQL
-raises `22012`. The opposite happens too: `t JOIN e ON 1 / t.n = e.n` with an empty `e` raised the error, and PostgreSQL
-gave no rows. The test has the first.
+**How it showed.** With `n` at 0, `SELECT count(*) FROM (SELECT 1 / n FROM t ORDER BY 1) z` gave 1, where PostgreSQL
+raises `22012`. And `t JOIN e ON 1 / t.n = e.n` with an empty `e` raised the error, where PostgreSQL gives no rows. So did
+`WHERE 1 / n > 0 AND n <> 0`.
 
-**Cause.** A value that the answer does not need may be computed or not, as the plan has it.
+**Cause.** A sort that nothing looks at was dropped with its keys. A join's key was computed for all rows of its side.
 
-**Tests.** `test_q49_…` in `tests/bugs/test_limits.py`, expected to fail.
+**Fix.** The keys of such a sort are still computed. The rows whose key fails [are joined apart](../deferred-errors.md#keys),
+and raise their error only if they meet a row. Conditions that cannot fail are tested first.
 
-**Fix.** Not tried.
+**Tests.** `test_q49_…` in `tests/bugs/test_limits.py` and `test_sql.py`.
+
+**Cost.** A join on a quotient, or on a number read from text, scans that table twice.
+
+**Left.** Where PostgreSQL's own plan decides whether it meets a failing row, ours can decide otherwise.

@@ -1,9 +1,13 @@
-# q53: a row that no outer row asks for can overflow (open)
+# q53: a row that no outer row asks for could overflow
 
-**How it showed.** `(SELECT u.id * 1000000000 FROM u WHERE u.id = t.id)` is 22003 though only ids 1 and 2 are asked for.
+**How it showed.** `(SELECT u.id * 1000000000 FROM u WHERE u.id = t.id)` was 22003 though only ids 1 and 2 were asked for. So
+failed `make_date`, casts, the subquery's own conditions, and the items of a derived table that a join drops.
 
-**Cause.** The subquery's items are computed for all its rows, before its join.
+**Cause.** They were computed for all rows, before the join. q30 had fenced off only a list of functions.
 
-**Fix.** None. This is what q30 left, since guarding all arithmetic would give most subqueries one more join.
+**Fix.** [The error travels with its row](../deferred-errors.md), and is raised if an outer row asks for it.
 
-**Test.** `test_q53_…` in `tests/bugs/test_sql.py`, expected to fail.
+**Test.** `test_q53_…` in `tests/bugs/test_sql.py`.
+
+**Cost.** A column of errors beside each such value, and a `max` of it beside each such aggregate. A subquery's condition that
+can fail is computed twice for the rows that pass, and no row group is skipped by it.

@@ -1,10 +1,17 @@
-# x21, L24: a view's own expression tells of a hidden row (open)
+# x21, L24: a view's own expression told of a hidden row
 
-**How it showed.** A view divides by `salary - 2000` and then keeps one department. Its reader gets `22012`, and so
-learns that somebody in another department earns 2000.
+**How it showed.** A view divides by `salary - 2000` and then keeps one department. Its reader got `22012`, and so
+learnt that somebody in another department earns 2000.
 
-**Cause.** Only the reader's expressions are kept from hidden rows. The view's own may meet any row of its tables.
+**Cause.** Only the reader's expressions were kept from hidden rows. The view's own could meet any row of its tables.
 
-**Tests.** `test_x21_…` in `tests/bugs/test_limits.py`, expected to fail.
+**Fix.** Inside such a view [an error travels with its row](../deferred-errors.md), through conditions, joins, aggregates and
+windows, and is raised only for a row that the view would show.
 
-**Fix.** Not tried.
+**Tests.** `test_x21_…` in `tests/bugs/test_limits.py`.
+
+**Cost.** Below a join of such a view, a condition that can fail is computed twice for the rows that pass, and no row group
+is skipped by it.
+
+**Left.** No error passes a sort, a limit or `unnest`, or the key of a join with an aggregate. What the view computes before
+those can still fail on a row that it drops after them.

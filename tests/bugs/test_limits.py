@@ -222,7 +222,6 @@ def test_q48_an_integer_that_overflows_inside_a_formula_is_an_error(cluster):
         run(cluster, "SELECT a * b / c FROM t")
 
 
-@known_issue("an error in a value that the answer does not need can go unraised")
 def test_q49_an_error_in_a_value_that_is_not_needed_is_raised(cluster):
     run(cluster, "CREATE TABLE t AS SELECT 0 AS n")
     with pytest.raises(psycopg.errors.DivisionByZero):
@@ -271,7 +270,38 @@ def test_x20_a_cookie_ends_everywhere_for_good_and_alone(tmp_path):
         assert statuses(ended, other) == [401, 401, 200, 200]
 
 
-@known_issue("a view's own expression that fails on a hidden row tells of that row", strict=False)
+RISKY = "1000000 / (salary - 2000)"
+ALLOWED = "(SELECT department FROM staff WHERE id = 1) allowed"
+
+
+@pytest.mark.parametrize(
+    "view",
+    [
+        f"SELECT id FROM staff WHERE {RISKY} <> 0 AND 3 / (department + 2) = 1 AND department > 0",
+        f"SELECT id FROM staff JOIN {ALLOWED} USING (department) WHERE {RISKY} <> 0",
+        f"SELECT id FROM staff WHERE {RISKY} <> 0 AND department IN (SELECT * FROM {ALLOWED})",
+        f"""SELECT id + 0 * x AS id FROM (SELECT *, {RISKY} AS x FROM staff) s
+            JOIN {ALLOWED} USING (department)""",
+        f"""SELECT id FROM (SELECT id, department FROM staff GROUP BY 1, 2
+            HAVING sum({RISKY}) <> 0) s JOIN {ALLOWED} USING (department)""",
+        f"""SELECT s.id FROM staff s JOIN staff b ON 0 * s.id / (s.salary - 2000) + 1 = b.id
+            JOIN {ALLOWED} ON allowed.department = s.department""",
+        f"""SELECT s.id FROM staff s LEFT JOIN staff b ON b.id = s.id AND 1 / (s.id - 2) < b.id
+            JOIN {ALLOWED} ON allowed.department = s.department""",
+    ],
+    ids=["conditions", "join", "subquery", "item", "aggregate", "key", "outer join"],
+)
+def test_x21_nor_does_it_if_something_else_hides_the_row(tmp_path, view):
+    with (
+        test_security.started(tmp_path) as cluster,
+        cluster.connect(user="root", password="root") as root,
+        cluster.connect(user="ada", password="ada") as ada,
+    ):
+        test_security.grant_view(root, "v", view)
+        assert test_security.values(ada, "SELECT id FROM v") == test_security.SHOWN
+        assert test_security.values(ada, "SELECT id FROM v WHERE id = 2") == set()
+
+
 def test_x21_a_views_own_expression_does_not_fail_on_a_hidden_row(tmp_path):
     """Only id 2, of another department, earns 2000."""
     view = "SELECT id FROM staff WHERE 1000000 / (salary - 2000) <> 0 AND department = 1"
@@ -284,7 +314,6 @@ def test_x21_a_views_own_expression_does_not_fail_on_a_hidden_row(tmp_path):
         assert test_security.values(ada, "SELECT id FROM v") == test_security.SHOWN
 
 
-@known_issue("a join whose condition can raise an error keeps its written place", strict=False)
 def test_a18_a_selective_join_that_can_fail_goes_before_one_that_explodes(cluster):
     """`b` makes 1,000 rows of each row of `a`, and `c` keeps at most one."""
     for name in "ab":

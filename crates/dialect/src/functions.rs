@@ -9,6 +9,7 @@ mod clock;
 mod constraints;
 mod conversion;
 mod decimal;
+mod deferred;
 mod json;
 mod kinds;
 mod math;
@@ -52,6 +53,7 @@ pub use self::clock::{STATEMENT_TIMESTAMP, instant};
 pub use self::constraints::{CHECK_UNIQUE, FIT_LENGTH, FIT_SCALE};
 pub use self::conversion::{TO_TEXT, float_text, prints_differently};
 pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS};
+pub use self::deferred::{Attempt, CHECKED};
 pub use self::json::{JSON_SCALAR, Json, TO_JSON};
 pub use self::kinds::{ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, ITEMS, Kind, OF_KIND};
 pub use self::math::{of_decimals, of_double, rounded_type};
@@ -87,6 +89,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let all = all.chain(sorting::ALL).chain(casts::ALL).chain(constraints::ALL);
     let all = all.chain(arrays::ALL).chain(bytes::ALL).chain(order::ALL).chain(printing::ALL);
     let all = all
+        .chain(deferred::ALL)
         .chain(kinds::ALL)
         .chain(regex::ALL)
         .chain(strings::ALL)

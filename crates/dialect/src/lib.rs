@@ -8,6 +8,8 @@
 //! | [`optimize`] | `typing`, `subquery`, `simplify`, `pushdown`,             | a plan to lower     |
 //! |              | `collecting`, `grouping`, `guards`                        |                     |
 //!
+//! Whoever runs a plan then has [`defer_errors`] keep it from raising errors that the answer does not need.
+//!
 //! Plans call the `functions` and `aggregates` of [`session_state`], which workers find by name.
 
 mod accepted;
@@ -16,6 +18,7 @@ mod algebra;
 pub mod barrier;
 mod bind;
 mod collecting;
+mod deferral;
 mod empty;
 mod error;
 mod functions;
@@ -42,13 +45,15 @@ mod with;
 
 pub use aggregates::is_exact_aggregate;
 pub use algebra::values;
+pub use deferral::defer_errors;
 pub use empty::assume_empty;
 pub use error::{raise, to_error};
 pub use functions::{
-    CHECK_UNIQUE, FIT_LENGTH, FIT_SCALE, Json, Kind, PROVISIONAL_NUMERIC, TO_CHARACTER, TO_VARYING,
-    UUID, array_items, as_cast, float_text, holds_plain_numeric, is_internal, is_number,
-    is_plain_numeric, is_row, is_varying, operator_of, padded, padded_width, plain_numeric, print,
-    provisional_type, quote_name, read_bytea, varying, written_cast,
+    Attempt, CHECK_UNIQUE, CHECKED, FIT_LENGTH, FIT_SCALE, Json, Kind, PROVISIONAL_NUMERIC,
+    TO_CHARACTER, TO_VARYING, UUID, array_items, as_cast, float_text, holds_plain_numeric,
+    is_internal, is_number, is_plain_numeric, is_row, is_varying, operator_of, padded,
+    padded_width, plain_numeric, print, provisional_type, quote_name, read_bytea, varying,
+    written_cast,
 };
 pub use limits::check_length;
 pub use local_time::{
@@ -61,7 +66,7 @@ pub use plan::plan;
 pub use sampling::split_sample;
 pub use session::{CATALOG, SCHEMA, session_state};
 pub use syntax::{call, macro_names, name_with_queries_in, yields_rows};
-pub use typing::{ParameterTypes, field_has_spellings, with_own_spaces, with_spaces};
+pub use typing::{ParameterTypes, field_has_spellings, input_schema, with_own_spaces, with_spaces};
 pub use views::{
     Definition, Relations, SealedViews, StoredView, UsedViews, relations_of_view, table_name,
     with_view_names_lowered,

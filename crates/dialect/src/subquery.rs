@@ -15,6 +15,7 @@ use datafusion::functions::string::expr_fn::uuid;
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Operator, Subquery};
 
+pub use self::lift::can_raise;
 use crate::algebra::{
     any_node, balanced, columns, contains, extend, filter, join, map_exprs, map_inputs, mentions,
     named, narrow, number_rows, project, reads_only, refresh, replace, take,
@@ -317,6 +318,27 @@ impl Unnester {
 pub fn may_be_lateral(join: &Join, enclosing_subqueries: usize) -> bool {
     enclosing_subqueries == 0
         || any_node(&join.right, |node| matches!(node, LogicalPlan::Subquery(_)))
+}
+
+fn is_generated(name: &str, kind: &str) -> bool {
+    let number = name.strip_prefix("__").and_then(|rest| rest.strip_prefix(kind));
+    number.is_some_and(|it| it.parse::<usize>().is_ok())
+}
+
+/// Whether it reads a column by which outer rows find their own rows of a subquery.
+pub fn reads_correlation(expr: &Expr) -> bool {
+    let mut names = expr.column_refs().into_iter().map(Column::name);
+    names.any(|name| is_generated(name, "key") || is_generated(name, "outer"))
+}
+
+pub fn is_correlation(plan: &LogicalPlan) -> bool {
+    columns(plan.schema()).iter().any(reads_correlation)
+}
+
+/// Whether it is the distinct values that outer rows ask for.
+pub fn is_domain(plan: &LogicalPlan) -> bool {
+    let fields = plan.schema().fields();
+    !fields.is_empty() && fields.iter().all(|field| is_generated(field.name(), "outer"))
 }
 
 pub fn subquery_of(expr: &Expr) -> Option<&Subquery> {

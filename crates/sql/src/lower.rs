@@ -37,11 +37,12 @@ use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Projection, RecursiveQuery, Union};
 use itertools::Itertools;
 use pivotwell_dialect::barrier::{conceal_for, hidden_view, leaks_if_reordered, outline};
-use pivotwell_dialect::to_error;
+use pivotwell_dialect::{defer_errors, to_error};
 use pivotwell_planner::query::{Filing, Query, Relation};
 use pivotwell_protocol::{ColumnId, Rows, TableId, Target, Value};
 
 use self::definitions::Definitions;
+pub(crate) use self::effects::is_fallible;
 use crate::program::{self, Program};
 
 #[derive(Clone, Debug)]
@@ -77,10 +78,13 @@ pub async fn lower(
     plan: &LogicalPlan,
     state: &SessionState,
 ) -> pivotwell_protocol::Result<Lowered> {
-    let leaves = tokio::try_join!(snapshot::take_all(plan, state), listings::take_all(plan));
-    let lowered =
-        leaves.and_then(|(read, listed)| Lowering::new(plan, state, read, listed)?.finish(plan));
-    lowered.map_err(|error| conceal_for(plan, to_error(error)))
+    let lowered = async {
+        let safe = defer_errors(plan.clone(), is_fallible, false)?;
+        let (read, listed) =
+            tokio::try_join!(snapshot::take_all(&safe, state), listings::take_all(&safe))?;
+        Lowering::new(plan, &safe, state, read, listed)?.finish(&safe, plan.schema())
+    };
+    lowered.await.map_err(|error| conceal_for(plan, to_error(error)))
 }
 
 struct Lowering {
@@ -117,13 +121,14 @@ impl Node {
 
 impl Lowering {
     fn new(
+        optimized: &LogicalPlan,
         plan: &LogicalPlan,
         state: &SessionState,
         snapshots: snapshot::Snapshots,
         listings: listings::Listings,
     ) -> Result<Self> {
-        let (mut definitions, outline) = (Definitions::new(state.task_ctx()), outline(plan));
-        definitions.is_fenced = outline.is_some() && leaks_if_reordered(plan);
+        let (mut definitions, outline) = (Definitions::new(state.task_ctx()), outline(optimized));
+        definitions.is_fenced = outline.is_some() && leaks_if_reordered(optimized);
         Ok(Self {
             definitions,
             outline,
@@ -137,10 +142,10 @@ impl Lowering {
         })
     }
 
-    fn finish(mut self, plan: &LogicalPlan) -> Result<Lowered> {
+    fn finish(mut self, plan: &LogicalPlan, result: &DFSchema) -> Result<Lowered> {
         let Node { relation: root, columns: output } = self.lower(plan)?;
         let Definitions { program, columns, exprs, tables, .. } = self.definitions;
-        let fields = plan.schema().fields().iter();
+        let fields = result.fields().iter();
         let fields = fields.map(|field| field.as_ref().clone().with_nullable(true));
         let schema = SchemaRef::new(arrow::datatypes::Schema::new(fields.collect_vec()));
         let shared = self.sharing.into_relations();

@@ -8,6 +8,7 @@
 //! - An expression is kept as it came back from its encoding, so the coordinator types the very
 //!   expression that the workers run, and one that cannot travel is refused when it is added.
 
+mod enclosed;
 #[cfg(test)]
 mod tests;
 mod wire;
@@ -35,6 +36,7 @@ use pivotwell_operators::write::WRITTEN_FILE;
 use pivotwell_protocol::{ColumnId, Csv, ExprId, TableId, TableSample, Target};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::enclosed::enclose;
 use crate::generator::Generated;
 
 #[derive(Clone, Debug, Default)]
@@ -280,7 +282,8 @@ pub fn column_id(name: &str) -> Option<ColumnId> {
 pub(crate) fn bind(expr: &Expr, input: &SchemaRef) -> Result<Arc<dyn PhysicalExpr>> {
     let logical = DFSchema::try_from(input.clone())?;
     let (props, context) = (ExecutionProps::new(), PhysicalPlanningContext::default());
-    kernels::accelerated(create_physical_expr(expr, &logical, &props, &context)?, input)
+    let expr = enclosed::with_attempts(expr.clone(), &logical)?;
+    kernels::accelerated(create_physical_expr(&expr, &logical, &props, &context)?, input)
 }
 
 pub(crate) fn bind_window(

@@ -441,7 +441,7 @@ fn is_worth_exporting(expr: &Expr) -> bool {
 }
 
 /// Whether some ordinary values are errors to it. An overflow does not count.
-fn can_raise(part: &Expr, input: &DFSchema) -> bool {
+pub fn can_raise(part: &Expr, input: &DFSchema) -> bool {
     let is_text = |value: &Expr| {
         value.any_column_refs() && value.get_type(input).is_ok_and(|it| it.is_string())
     };

@@ -15,9 +15,9 @@ use arrow::compute::{FilterBuilder, FilterPredicate};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, internal_datafusion_err, internal_err};
-use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use parking_lot::Mutex;
 
@@ -43,6 +43,8 @@ struct Filter {
     schema: SchemaRef,
     predicate: Arc<dyn PhysicalExpr>,
     is_volatile: bool,
+    /// It would seek out each row that fails, which is slow, so it is shown none that is rejected.
+    catches_errors: bool,
     /// The last dictionary that it was asked about.
     known: Mutex<Option<(ArrayRef, Option<Verdicts>)>>,
 }
@@ -64,6 +66,9 @@ impl Sieve {
         for filter in &self.filters {
             if !sifted.prepare() {
                 break;
+            }
+            if filter.catches_errors {
+                sifted.compact();
             }
             let passing = filter.test(&mut sifted).or_else(|error| match sifted.compact() {
                 true => filter.test(&mut sifted),
@@ -87,7 +92,10 @@ impl Filter {
             Ok(Transformed::yes(Arc::new(Column::new(column.name(), position)) as _))
         })?;
         let (schema, is_volatile) = (Arc::new(all.project(&fields)?), is_volatile(predicate));
-        Ok(Self { schema, fields, predicate: rebound.data, is_volatile, known: Mutex::default() })
+        let call = predicate.downcast_ref::<ScalarFunctionExpr>();
+        let catches_errors = call.is_some_and(|call| call.name() == "__may_hold");
+        let (predicate, known) = (rebound.data, Mutex::default());
+        Ok(Self { schema, fields, predicate, is_volatile, catches_errors, known })
     }
 
     fn test(&self, sifted: &mut Sifted) -> Result<BooleanBuffer> {

@@ -17,9 +17,11 @@ use datafusion::common::{DFSchemaRef, Result, internal_err};
 use datafusion::execution::{
     SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext,
 };
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{
-    Expr, Extension, LogicalPlan, UserDefinedLogicalNode, UserDefinedLogicalNodeCore, ident,
+    Expr, Extension, LogicalPlan, Projection, UserDefinedLogicalNode, UserDefinedLogicalNodeCore,
+    Window, ident,
 };
 use datafusion::physical_expr::{EquivalenceProperties, LexOrdering, PhysicalExpr};
 use datafusion::physical_plan::execution_plan::{
@@ -35,7 +37,7 @@ use datafusion::physical_plan::{
 use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use pivotwell_dialect::field_has_spellings;
+use pivotwell_dialect::{Attempt, defer_errors, field_has_spellings};
 use pivotwell_operators::exec::Exec;
 use pivotwell_protocol::ColumnId;
 
@@ -43,6 +45,8 @@ use self::unseen::Seen;
 use super::Plan;
 use super::project::ProjectExec;
 use super::window::append_calls;
+use crate::lower::is_fallible;
+use crate::program::enclose;
 
 pub async fn run_locally(
     plan: LogicalPlan,
@@ -50,7 +54,9 @@ pub async fn run_locally(
 ) -> Result<SendableRecordBatchStream> {
     state.config_mut().options_mut().execution.target_partitions = 1;
     let state = SessionStateBuilder::from(state).with_physical_optimizer_rules(Vec::new()).build();
-    let plan = plan.transform_up(|node| isolate(node).map(Transformed::yes))?.data;
+    let plan = defer_errors(plan, is_fallible, true)?.transform_up(with_plain_operands)?.data;
+    let plan =
+        plan.transform_up(|node| isolate(with_our_kernels(node)?).map(Transformed::yes))?.data;
     let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(Isolator)]);
     let plan = planner.create_physical_plan(&plan, &state).await?;
     let plan = plan.transform_up(sort_inputs)?.data.transform_up(compare_keys)?.data;
@@ -71,6 +77,59 @@ fn compare_keys(plan: Plan) -> Result<Transformed<Plan>> {
     });
     let terms = terms.collect();
     replace_children_if_necessary(plan, terms).map(Transformed::yes)
+}
+
+/// As on a worker, a window reads only columns and constants. It holds text in another type than the
+/// one that an expression was typed for.
+fn with_plain_operands(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Window(window) = node else { return Ok(Transformed::no(node)) };
+    let mut values = window.input.schema().iter().map(Expr::from).collect_vec();
+    let (width, own) = (values.len(), window.schema.columns());
+    let mut as_column = |operand: Expr| {
+        if !operand.any_column_refs() || operand.try_as_col().is_some() {
+            return Ok(Transformed::no(operand));
+        }
+        let known =
+            values.iter().position(|it| matches!(it, Expr::Alias(it) if *it.expr == operand));
+        let name = format!("__operand{}", known.unwrap_or(values.len()));
+        values.extend(known.is_none().then(|| operand.alias(&name)));
+        Ok(Transformed::yes(ident(name)))
+    };
+    let calls = window.window_expr.into_iter().zip(&own[width..]).map(|(call, name)| {
+        let call = call.unalias().map_children(&mut as_column)?.data;
+        Ok(call.alias_qualified(name.relation.clone(), &name.name))
+    });
+    let calls = calls.collect::<Result<_>>()?;
+    let input = LogicalPlan::Projection(Projection::try_new(values, window.input)?);
+    let window = LogicalPlan::Window(Window::try_new(calls, input.into())?);
+    let shown = Projection::try_new(own.into_iter().map_into().collect(), window.into())?;
+    Ok(Transformed::yes(LogicalPlan::Projection(shown)))
+}
+
+/// DataFusion cannot evaluate an attempt, and its `AND` and `OR` guard nothing.
+fn with_our_kernels(node: LogicalPlan) -> Result<LogicalPlan> {
+    let input = pivotwell_dialect::input_schema(&node)?;
+    let is_ours = |part: &Expr| match part {
+        Expr::BinaryExpr(pair) => {
+            pair.op.is_logic_operator()
+                && part.any_column_refs()
+                && is_fallible(&pair.right, &input)
+        }
+        other => Attempt::of(other).is_some(),
+    };
+    if matches!(node, LogicalPlan::TableScan(_)) {
+        return Ok(node);
+    }
+    let names = NamePreserver::new(&node);
+    let changed = node.map_expressions(|expr| {
+        let name = names.save(&expr);
+        let changed = expr.transform_down(|part| match is_ours(&part) {
+            true => enclose(&part, &input).map(Transformed::yes),
+            false => Ok(Transformed::no(part)),
+        })?;
+        Ok(if changed.transformed { changed.update_data(|it| name.restore(it)) } else { changed })
+    });
+    Ok(changed?.data)
 }
 
 /// Some aggregates need their rows in an order, which an optimizer would have provided.

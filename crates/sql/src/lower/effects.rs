@@ -4,12 +4,14 @@
 //! do the worse.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use datafusion::common::tree_node::TreeNode;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameUnits, WindowFunctionDefinition,
 };
+
+use pivotwell_dialect::Attempt;
 
 use crate::selectivity::checked_operation;
 
@@ -34,6 +36,10 @@ const TIE_BLIND_WINDOWS: &[&str] = &["cume_dist", "dense_rank", "percent_rank", 
 
 /// Scalar functions that have a result for all arguments of the right types.
 const TOTAL_FUNCTIONS: &[&str] = &[
+    "__character",
+    "__first_present",
+    "__varying",
+    "__with_spaces",
     "any_item",
     "array_has",
     "array_has_all",
@@ -138,8 +144,15 @@ fn sees_order_of_ties(call: &WindowFunction) -> bool {
 
 /// Whether some row can make the expression raise an error. An option that is wrong for every row
 /// does not count.
-pub(super) fn is_fallible(expr: &Expr, input: &DFSchema) -> bool {
-    expr.exists(|node| can_raise(node, input)).unwrap_or(true)
+pub(crate) fn is_fallible(expr: &Expr, input: &DFSchema) -> bool {
+    let search = expr.apply(|node| {
+        Ok(match Attempt::of(node) {
+            Some(_) => TreeNodeRecursion::Jump,
+            None if can_raise(node, input)? => TreeNodeRecursion::Stop,
+            None => TreeNodeRecursion::Continue,
+        })
+    });
+    !matches!(search, Ok(TreeNodeRecursion::Continue | TreeNodeRecursion::Jump))
 }
 
 fn can_raise(node: &Expr, input: &DFSchema) -> Result<bool> {

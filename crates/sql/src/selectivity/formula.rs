@@ -7,6 +7,8 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::utils::{split_binary, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
+use pivotwell_dialect::{Attempt, CHECKED};
+
 use super::Estimator;
 use super::profile::{Profile, position};
 
@@ -30,7 +32,13 @@ impl Estimator {
                 share
             }
         };
+        let is_error = |it: &Expr| matches!(Attempt::of(it), Some((Attempt::Error, _)));
         match predicate {
+            // Hardly a row fails.
+            _ if let Some((_, tried)) = Attempt::of(predicate) => self.by_formula(tried),
+            Expr::IsNotNull(error) if is_error(error) => 0.0,
+            Expr::IsNull(error) if is_error(error) => 1.0,
+            Expr::ScalarFunction(call) if call.func == *CHECKED => self.by_formula(&call.args[0]),
             Expr::BinaryExpr(BinaryExpr { op: Operator::And, .. }) => {
                 self.conjunction(&split_conjunction(predicate)).1
             }

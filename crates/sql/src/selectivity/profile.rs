@@ -6,6 +6,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{BinaryExpr, Case, Cast, Expr, Operator, TryCast};
 use pivotwell_catalog::Statistics;
+use pivotwell_dialect::Attempt;
 use pivotwell_planner::query::Column;
 use pivotwell_protocol::ColumnId;
 
@@ -125,6 +126,9 @@ impl Estimator {
             Expr::Column(column) => program::column_id(&column.name)
                 .map_or_else(Profile::default, |id| self.profile(id).clone()),
             Expr::Literal(value, _) => literal(value),
+            _ if let Some((Attempt::Value, tried)) = Attempt::of(expr) => {
+                self.derive(tried, result)
+            }
             Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
                 self.cast(expr, field.data_type(), result)
             }

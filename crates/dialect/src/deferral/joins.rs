@@ -1,0 +1,229 @@
+//! Joins. A condition that is only attempted can be tested anywhere, so it does not fix their order.
+//!
+//! A row whose key has failed cannot travel on, since it finds no partner. So the joins are computed
+//! twice: for the rows that have a key, and for those that have none, which are usually no rows at all.
+//! There the equality is a plain condition, and raises its error if a row gets that far.
+
+use std::sync::Arc;
+
+use datafusion::common::{DFSchema, JoinType, NullEquality, Result};
+use datafusion::logical_expr::utils::split_conjunction_owned;
+use datafusion::logical_expr::{Expr, Join, LogicalPlan, Operator, binary_expr, lit, when};
+
+use super::{CanFail, Deferral, Deferred, Place, first_of};
+use crate::algebra::{
+    any_node, balanced, contains, extend, filter, map_inputs, named, refresh, take, union,
+};
+use crate::barrier::hidden_view;
+use crate::functions::{Attempt, CHECKED};
+use crate::subquery::{can_raise, is_correlation, is_domain, reads_correlation};
+use crate::with::{can_vary, changes_each_round, computed_once};
+
+/// Each key that is split off costs a copy of all its tree.
+const MOST_SPLITS: usize = 2;
+
+impl Deferral {
+    pub(super) fn join(&mut self, mut node: Join, place: &Place) -> Result<Deferred> {
+        use JoinType::{Full, Inner, Left, Right};
+        let kind = node.join_type;
+        let (mut left, mut right) = (place.below_test(), place.below_test());
+        // What a correlated subquery yields need be no key, since the correlation is one.
+        let has_correlation = node.on.iter().any(|(_, key)| reads_correlation(key));
+        for (left_key, right_key) in &node.on {
+            left.needed.extend(left_key.column_refs().into_iter().cloned());
+            if !has_correlation || reads_correlation(right_key) {
+                right.needed.extend(right_key.column_refs().into_iter().cloned());
+            }
+        }
+        // The side that a subquery has become has rows that no outer row asks for.
+        match is_domain(&node.right) {
+            true => left.defers_rows |= kind == Inner,
+            false => right.defers_rows |= is_correlation(&node.right),
+        }
+        let has_joins = has_join(&node.left) || has_join(&node.right);
+        let (mut left, mut right) = (
+            self.node(take(std::mem::take(&mut node.left)), &left)?,
+            self.node(take(std::mem::take(&mut node.right)), &right)?,
+        );
+        let shows = |side: JoinType| {
+            !matches!(side, JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark)
+        };
+        let mut unseen = vec![];
+        for (side, _) in
+            [(&mut left, kind), (&mut right, kind.swap())].into_iter().filter(|it| !shows(it.1))
+        {
+            unseen.extend(side.rows.drain(..).map(|it| CHECKED.call(vec![lit(true), it.into()])));
+        }
+
+        let pairs = Deferred {
+            plan: crate::algebra::join(left.plan.clone(), Inner, right.plan.clone(), vec![])?,
+            values: [left.values, right.values].concat(),
+            rows: [left.rows, right.rows].concat(),
+        };
+        let mut conjuncts = node.filter.take().map(split_conjunction_owned).unwrap_or_default();
+        let is_deferred = |key: &Expr| contains(key, |part| pairs.error_of(part).is_some());
+        let (late, on): (Vec<_>, _) =
+            node.on.drain(..).partition(|it| is_deferred(&it.0) || is_deferred(&it.1));
+        conjuncts.extend(late.into_iter().map(|(left, right)| as_condition(&node, left, right)));
+        node.on = on;
+        let (mut tests, mut fallible) = self.by_risk(&pairs, conjuncts)?;
+        let defers = place.defers_rows || place.is_hidden;
+        let is_attempted = match kind {
+            Inner => defers || has_joins,
+            Left | Right | Full => place.defers_rows,
+            _ => false,
+        };
+        let mut matched = vec![];
+        if !is_attempted {
+            tests.append(&mut fallible);
+        } else if kind != Inner && !fallible.is_empty() {
+            for side in [&mut left.plan, &mut right.plan] {
+                let name = self.name("present");
+                *side = extend(std::mem::take(side), vec![named(lit(true), &name)])?;
+                matched.push(Expr::from(name));
+            }
+        }
+        tests.extend(fallible.iter().cloned().map(|it| Attempt::MayHold.at(it)));
+        tests.extend(unseen);
+        (node.left, node.right) = (Arc::new(left.plan), Arc::new(right.plan));
+        node.filter = balanced(tests, Expr::and);
+
+        let mut joined = Deferred { plan: refresh(LogicalPlan::Join(node))?, ..pairs };
+        joined.values.retain(|(_, error)| joined.plan.schema().has_column(error));
+        // A padded row has met no condition.
+        if let Some(matched) = balanced(matched, Expr::and) {
+            let errors = first_of(fallible.drain(..).map(|it| Attempt::Error.at(it)));
+            let name = self.name("error");
+            let error = when(matched, errors.unwrap_or_default()).end()?;
+            joined.plan = extend(joined.plan, vec![named(error, &name)])?;
+            joined.rows.push(name);
+        }
+        if place.defers_rows {
+            return self.with_errors(joined, fallible);
+        }
+        // Tested again, they drop no row. They only raise their errors.
+        let again =
+            fallible.into_iter().map(|it| CHECKED.call(vec![lit(true), Attempt::Error.at(it)]));
+        joined.plan = filter(joined.plan, again.collect());
+        Ok(joined.raise_rows())
+    }
+}
+
+/// The equality of two keys, in a form that is not made a key again.
+fn as_condition(join: &Join, left: Expr, right: Expr) -> Expr {
+    let equals = match join.null_equality {
+        NullEquality::NullEqualsNothing => Operator::Eq,
+        NullEquality::NullEqualsNull => Operator::IsNotDistinctFrom,
+    };
+    binary_expr(left, equals, right).is_true()
+}
+
+fn has_join(plan: &LogicalPlan) -> bool {
+    any_node(plan, |node| matches!(node, LogicalPlan::Join(_)))
+}
+
+/// A tree of joins, as the union of copies in none of which a key can fail. `None` if it has no such key,
+/// or if it is more than joins of tables, which would be too dear to start twice.
+pub fn split_keys(tree: &LogicalPlan, can_fail: CanFail) -> Result<Option<LogicalPlan>> {
+    let mut top = tree;
+    while let LogicalPlan::Filter(node) = top {
+        top = &node.input;
+    }
+    let is_dear = |node: &LogicalPlan| {
+        matches!(
+            node,
+            LogicalPlan::Aggregate(_) | LogicalPlan::RecursiveQuery(_) | LogicalPlan::Unnest(_)
+        ) || computed_once(node).is_some()
+    };
+    if !matches!(top, LogicalPlan::Join(_)) || any_node(tree, is_dear) {
+        return Ok(None);
+    }
+    let copy = |failed| {
+        let mut split = Split { can_fail, failed, keys: 0 };
+        split.node(tree.clone()).map(|copy| (Arc::new(copy), split.keys))
+    };
+    let (main, keys) = copy(None)?;
+    if keys == 0 || can_vary(tree) || changes_each_round(tree) {
+        return Ok(None);
+    }
+    let copies = (0..keys).map(|key| Ok(copy(Some(key))?.0)).chain([Ok(main)]);
+    union(copies.collect::<Result<_>>()?, &tree.schema().columns()).map(Some)
+}
+
+/// Makes one copy of a tree.
+struct Split {
+    can_fail: CanFail,
+    /// The copy has only the rows on which this key fails, and none on which an earlier one does.
+    failed: Option<usize>,
+    /// How many keys have been met.
+    keys: usize,
+}
+
+impl Split {
+    /// Goes only where the rows of an input can be joined in parts.
+    #[recursive::recursive]
+    fn node(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let mut join = match plan {
+            LogicalPlan::Join(join) => join,
+            LogicalPlan::Filter(_) | LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_)
+                if hidden_view(&plan).is_none() =>
+            {
+                return map_inputs(plan, |input| self.node(input));
+            }
+            other => return Ok(other),
+        };
+        let is_linear = |kind| {
+            use JoinType::{Inner, Left, LeftAnti, LeftMark, LeftSemi};
+            matches!(kind, Inner | Left | LeftSemi | LeftAnti | LeftMark)
+        };
+        let linear = [is_linear(join.join_type), is_linear(join.join_type.swap())];
+        let mut sides = [&mut join.left, &mut join.right].map(|it| take(std::mem::take(it)));
+        for (side, _) in sides.iter_mut().zip(linear).filter(|it| it.1) {
+            *side = self.node(std::mem::take(side))?;
+        }
+        let (mut on, mut conditions) = (vec![], Vec::from_iter(join.filter.take()));
+        for (left, right) in std::mem::take(&mut join.on) {
+            let (mut keys, mut is_key) = ([left.clone(), right.clone()], true);
+            for ((key, side), _) in keys.iter_mut().zip(&mut sides).zip(linear).filter(|it| it.1) {
+                if self.keys == MOST_SPLITS || !self.is_worth_it(key, side) {
+                    continue;
+                }
+                let error = Attempt::Error.at(key.clone());
+                if self.failed == Some(self.keys) {
+                    *side = filter(std::mem::take(side), vec![error.is_not_null()]);
+                } else if !is_linear(join.join_type.swap())
+                    || !is_linear(join.join_type)
+                    || join.null_equality == NullEquality::NullEqualsNull
+                {
+                    // Here a missing key would not drop its row.
+                    let has_key = self.failed.is_none_or(|failed| failed > self.keys);
+                    *side = filter(
+                        std::mem::take(side),
+                        has_key.then(|| error.is_null()).into_iter().collect(),
+                    );
+                }
+                is_key &= self.failed.is_none_or(|failed| failed > self.keys);
+                *key = Attempt::Value.at(std::mem::take(key));
+                self.keys += 1;
+            }
+            match is_key {
+                true => on.push(keys.into()),
+                false => conditions.push(as_condition(&join, left, right)),
+            }
+        }
+        let [left, right] = sides.map(Arc::new);
+        Ok(LogicalPlan::Join(Join {
+            left,
+            right,
+            on,
+            filter: balanced(conditions, Expr::and),
+            ..join
+        }))
+    }
+
+    /// A key that can only overflow is split off only if it would keep a join in its place.
+    fn is_worth_it(&self, key: &Expr, side: &LogicalPlan) -> bool {
+        let input: &DFSchema = side.schema();
+        (self.can_fail)(key, input) && (has_join(side) || contains(key, |it| can_raise(it, input)))
+    }
+}
