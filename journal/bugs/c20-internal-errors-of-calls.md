@@ -11,3 +11,6 @@ unknown to a statement.
 **Test.** `test_c20_…` in `tests/bugs/test_stability.py`, and `test_q42_…` in `test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** Patterns on arrays, rows, `jsonb` and NULLs, and nine functions that only macros should call, ended in no
+internal error.

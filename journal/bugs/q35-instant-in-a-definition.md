@@ -14,3 +14,5 @@ schema has the zone among its metadata. Definitions of earlier versions have no 
 
 **Second try.** Instants in comparisons, `coalesce`, arrays, a view of a view and a default were read in another zone
 than they were written in, and held.
+Series, set operations, `VALUES`, `lag` and `date_bin` held too. An array as a default and a constant before `IN (SELECT …)`
+did not: q75.

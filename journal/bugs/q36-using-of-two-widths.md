@@ -10,3 +10,6 @@ is computed.
 **Test.** `test_q36_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** `smallint`, `numeric`, floats, dates, timestamps and arrays, under each kind of join and in a correlated
+subquery, had PostgreSQL's types and values.

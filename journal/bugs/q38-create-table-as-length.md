@@ -9,3 +9,6 @@
 **Test.** `test_q38_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** Joins, groups, views and `INTERSECT` kept the length. Choices and subqueries did not: q76. `EXCEPT` keeps its
+left side's, and a reference in `LATERAL` none, both unlike PostgreSQL.

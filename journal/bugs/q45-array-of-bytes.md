@@ -9,3 +9,6 @@
 **Test.** `test_q45_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** NULLs and quoted items beside bytes, UUIDs, `jsonb`, booleans, intervals and times held, also nested.
+`array_append` of a NULL to bytes is still 42883.

@@ -9,3 +9,5 @@ unless the call is a key.
 **Fix.** At first it was 0A000 again. Now the rows are chosen first, unless a key has such a call.
 
 **Test.** `test_q59_…` in `tests/bugs/test_sql.py`.
+
+**Second try.** With the call as a key, with computed keys and over groups, the rows were PostgreSQL's.

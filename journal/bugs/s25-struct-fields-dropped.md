@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Second try.** Misnamed fields were refused inside an array, a map and a struct, and fields in another order went by name.
+**Second try.** Structs that meet in a `UNION` or a `CASE` lost fields too, and types inside were not checked: q77.

@@ -383,6 +383,7 @@ def test_q23_an_aggregate_of_a_subquery_of_outer_columns_belongs_to_the_outer_qu
 
 @cases(
     where="SELECT id FROM t WHERE (SELECT max(t.a)) > 1",
+    lateral="SELECT * FROM t, LATERAL (SELECT max(t.a)) z",
     ungrouped="SELECT id, (SELECT max(t.a)) FROM t",
 )
 def test_q23_such_an_aggregate_stands_only_where_the_outer_query_can_have_one(both_refuse, sql):
@@ -576,6 +577,8 @@ def test_q39_clock_timestamp_moves(agree):
 
 @cases(
     unnest="SELECT unnest(x) FROM (SELECT array_agg(ARRAY[a, b]) AS x FROM t WHERE id = 1) z",
+    extremes="""SELECT max(x), min(x), array_agg(n ORDER BY x)
+        FROM (VALUES (ARRAY[[1, 2], [3, 4]], 1), (ARRAY[[1, 2, 0], [0, 0, 0]], 2)) v (x, n)""",
     order="SELECT ARRAY[[1, 2], [3, 4]] < ARRAY[[1, 2, 0], [0, 0, 0]]",
     subscript="SELECT x[1] FROM (SELECT array_agg(ARRAY[a, b]) AS x FROM t WHERE id = 1) z",
 )
@@ -620,10 +623,108 @@ def test_q52_a_recursive_step_runs_once_for_equal_values(agree, sql, tail):
     agree(f"WITH RECURSIVE r {sql.format(tail)} SELECT count(*) FROM r")
 
 
-@known_issue("a correlated subquery fails on an overflow in a row that no outer row asks for")
+# Only the row of `u` with id 7 fails, and `t` has no such id.
+FAILS = "u.id * 500000000"
+UNASKED = {
+    "item": f"SELECT (SELECT {FAILS} FROM u WHERE u.id = {{}}) FROM t",
+    "call": "SELECT (SELECT make_date(2025, u.id * 2, 1) FROM u WHERE u.id = {}) FROM t",
+    "aggregate": f"SELECT (SELECT sum({FAILS}) FROM u WHERE u.id = {{}}) FROM t",
+    "condition": f"SELECT (SELECT count(*) FROM u WHERE {FAILS} > 0 AND u.id = {{}}) FROM t",
+    "order": f"SELECT (SELECT u.b FROM u WHERE u.id = {{}} ORDER BY {FAILS} LIMIT 1) FROM t",
+    "exists": f"SELECT EXISTS (SELECT FROM u WHERE u.id = {{}} AND {FAILS} > t.id) FROM t",
+    "member": f"SELECT id FROM t WHERE id NOT IN (SELECT {FAILS} FROM u WHERE u.id = {{}})",
+    "groups": f"SELECT x FROM t, LATERAL (SELECT DISTINCT {FAILS} AS x FROM u WHERE u.id = {{}}) z",
+    "derived": f"SELECT x FROM t JOIN (SELECT id, {FAILS} AS x FROM u) u ON u.id = {{}}",
+}
+
+
 def test_q53_a_row_that_is_not_asked_for_does_not_overflow(agree):
     agree("""SELECT id, (SELECT u.id * 1000000000 FROM u WHERE u.id = t.id) FROM t
         WHERE id < 3 ORDER BY id""")
+
+
+@cases(**UNASKED)
+def test_q53_a_row_fails_if_and_only_if_it_is_asked_for(agree, both_refuse, sql):
+    agree(sql.format("t.id") + " ORDER BY t.id")
+    both_refuse(sql.format("t.id + 1"))
+
+
+NOTHING = "(SELECT n FROM t WHERE id < 0) e"
+
+
+@cases(
+    empty=f"SELECT t.id FROM t JOIN {NOTHING} ON 1 / t.n = e.n",
+    padded=f"SELECT t.id FROM t LEFT JOIN {NOTHING} ON 1 / t.n = e.n ORDER BY 1",
+    dropped="SELECT u.id FROM u JOIN t USING (id) JOIN t w ON 6 / (7 - u.id) = w.id ORDER BY 1",
+    later="SELECT id FROM t WHERE 1 / n > 0 AND n <> 0 ORDER BY 1",
+    unused="SELECT c FROM (SELECT c, sum(1 / n) FROM t GROUP BY c) z ORDER BY c",
+    grouped="""SELECT x FROM (SELECT id, 6 / (7 - id) AS x FROM u) z JOIN t USING (id)
+        GROUP BY x ORDER BY x""",
+    unread="SELECT CASE WHEN n <> 0 THEN x END FROM (SELECT *, 1 / n > 0 x FROM t) z ORDER BY id",
+)
+def test_q49_an_error_that_the_answer_does_not_need_is_not_raised(agree, sql):
+    agree(sql)
+
+
+@cases(
+    key="SELECT t.id FROM t JOIN u ON 1 / t.n = u.a",
+    outer="SELECT t.id FROM t LEFT JOIN u ON 1 / t.n = u.a",
+    anti="SELECT id FROM t WHERE NOT EXISTS (SELECT FROM u WHERE u.a = 1 / t.n)",
+    third="SELECT u.id FROM u JOIN t USING (id) JOIN t w ON 6 / (4 - u.id) = w.id",
+    condition="SELECT u.id FROM u JOIN t USING (id) JOIN t w ON 6 / (4 - u.id) < w.id",
+    unseen="SELECT count(*) FROM (SELECT id FROM t ORDER BY 1 / n) z",
+)
+def test_q49_an_error_that_the_answer_needs_is_raised(both_refuse, sql):
+    both_refuse(sql)
+
+
+@cases(
+    where="SELECT n FROM {} WHERE n <> 0 AND 1 / n > 0",
+    item="SELECT n <> 0 AND 1 / n > 0, n = 0 OR 1 / n > 0 FROM {} ORDER BY n",
+    filter="SELECT count(*) FILTER (WHERE n <> 0 AND 1 / n > 0) FROM {}",
+    unused="SELECT count(*) FROM (SELECT 1 / n FROM {}) z",
+    window="""SELECT rank() OVER (ORDER BY n <> 0 AND 1 / n > 0, x)
+        FROM (SELECT n, 6 / (n + 1) AS x FROM {}) z ORDER BY n""",
+    subquery="SELECT (SELECT sum(2/n) FROM {} WHERE n = m) FROM (VALUES (1), (2)) w (m) ORDER BY 1",
+)
+def test_q74_a_query_of_no_table_guards_what_can_fail(agree, sql):
+    agree(sql.format("(VALUES (0), (1), (2)) v (n)"))
+
+
+@cases(
+    array="""CREATE TABLE q75a (id int, at timestamptz[] DEFAULT '{2025-01-01}');
+        SET TIME ZONE 'Asia/Tokyo'; INSERT INTO q75a (id) VALUES (1); SELECT at FROM q75a""",
+    member="""CREATE VIEW q75b AS SELECT '2025-03-10 01:00' IN (SELECT timezone('UTC', ts) FROM t);
+        SET TIME ZONE 'Asia/Tokyo'; SELECT * FROM q75b""",
+)
+def test_q75_an_instant_in_an_array_or_before_a_subquery_has_its_authors_zone(agree, sql):
+    agree(f"SET TIME ZONE 'Europe/Berlin'; {sql}")
+
+
+@cases(
+    coalesce="coalesce(v, v) AS v FROM codes",
+    case="CASE WHEN c = 'a' THEN v ELSE v END AS v FROM codes",
+    subquery="(SELECT v FROM codes LIMIT 1) AS v",
+    shared="v FROM codes x FULL JOIN codes y USING (v)",
+)
+def test_q76_a_choice_among_values_of_one_length_keeps_it(both_refuse, sql):
+    both_refuse(f"""DROP TABLE IF EXISTS q76; CREATE TABLE q76 AS SELECT {sql};
+        INSERT INTO q76 VALUES ('too long')""")
+
+
+@cases(
+    union="SELECT {} UNION ALL SELECT named_struct('depot', 7, 'wieght', 8)",
+    case="SELECT CASE WHEN id > 1 THEN {} ELSE named_struct('depot', 7, 'wieght', 8) END FROM t",
+    stored="""CREATE TABLE q77 AS SELECT {} AS s;
+        INSERT INTO q77 SELECT named_struct('depot', 7, 'weight', date '2020-01-01')""",
+)
+def test_q77_a_struct_loses_no_field_and_takes_no_other_type(ours, sql):
+    assert outcome(ours, sql.format("named_struct('depot', 7, 'weight', 8)")) == "42804"
+
+
+def test_q77_times_are_assigned_as_in_postgresql(agree):
+    agree("""CREATE TABLE q77a (a time, b interval);
+        INSERT INTO q77a VALUES (timestamp '2025-01-01 12:00', time '01:00'); SELECT * FROM q77a""")
 
 
 def test_q54_a_long_constant_stays_exact_through_a_column(agree):
@@ -695,6 +796,8 @@ def test_q57_bits_and_a_time_with_a_zone_have_their_values(referee, ours, binary
         GROUP BY t.id ORDER BY 1""",
     full="SELECT id, count(*) FROM t FULL JOIN u USING (id) GROUP BY t.id, u.id ORDER BY 1",
     rollup="SELECT id + 1 FROM t FULL JOIN u USING (id) GROUP BY ROLLUP (t.id, u.id) ORDER BY 1",
+    sets="""SELECT id, grouping(t.id) FROM t FULL JOIN u USING (id) GROUP BY CUBE (t.id), u.id
+        ORDER BY 1, 2""",
     chain="""SELECT id FROM t FULL JOIN u USING (id) FULL JOIN u w USING (id)
         GROUP BY t.id, u.id, w.id HAVING id > 1 ORDER BY id""",
     spelled="SELECT coalesce(t.id, u.id) FROM t FULL JOIN u USING (id) GROUP BY id ORDER BY 1",
@@ -721,3 +824,9 @@ def test_q60_calls_that_yield_rows_stand_beside_defaults_and_constants(agree):
 def test_q60_a_series_in_the_one_row_of_an_insert_yields_rows(agree):
     agree("""CREATE TABLE q60 (a int); INSERT INTO q60 VALUES (generate_series(1, 3));
         SELECT a FROM q60 ORDER BY a""")
+
+
+@known_issue("a char(n) inside an array or a row is shown without its padding")
+@cases(array="SELECT array_agg(c ORDER BY c) FROM codes", row="SELECT ROW(c)::text FROM codes")
+def test_q78_a_char_keeps_its_spaces_inside_an_array_or_a_row(agree, sql):
+    agree(sql)

@@ -44,7 +44,7 @@ pub use self::text::{with_own_spaces, with_spaces};
 pub use self::unify::common_type;
 use crate::algebra::{columns, contains, map_exprs, map_inputs, project, refresh, take};
 use crate::functions::{NAMED_CAST, OF_KIND, PROVISIONAL, UNTYPED, failure};
-use crate::local_time::read_instants;
+use crate::local_time::{is_instant, read_instants};
 use crate::simplify::Simplifier;
 use crate::subquery::{is_outer, is_subquery, may_be_lateral};
 
@@ -307,10 +307,12 @@ impl<'a> Typing<'a> {
             }
             Expr::InSubquery(mut test) => {
                 test.subquery = self.subquery(test.subquery, scope)?;
+                read_as_instant(&mut test.expr, &test.subquery);
                 Expr::InSubquery(test)
             }
             Expr::SetComparison(mut test) => {
                 test.subquery = self.subquery(test.subquery, scope)?;
+                read_as_instant(&mut test.expr, &test.subquery);
                 Expr::SetComparison(test)
             }
             Expr::ScalarFunction(mut call)
@@ -332,6 +334,15 @@ impl<'a> Typing<'a> {
                 })?
             }
         })
+    }
+}
+
+/// The comparison with a subquery is typed later, when a constant no longer has its author's zone.
+fn read_as_instant(operand: &mut Expr, rows: &Subquery) {
+    let wanted = rows.subquery.schema().field(0).data_type();
+    if is_quoted(operand) && is_instant(wanted) {
+        *operand =
+            convert(std::mem::take(operand), &DataType::Utf8, &composite::for_quoted(wanted));
     }
 }
 

@@ -60,16 +60,17 @@ impl Binder<'_> {
         self.references.truncate(since);
         let Some(scope) = innermost.filter(|it| *it < own && !reads_own) else { return Ok(None) };
 
+        // Only the tables before a `LATERAL` have names and no rows.
+        if self.scopes[scope].schema.fields().is_empty() {
+            let message = "aggregate functions are not allowed in FROM of their own query";
+            return Err(failure(SqlState::GROUPING_ERROR, message));
+        }
         let inner = self.scopes.split_off(scope + 1);
         let value = self.expr(ast::Expr::Function(call.clone()));
         self.scopes.extend(inner);
         let made = self.references.split_off(since);
         self.references.extend(made.into_iter().filter(|(other, _)| *other < scope));
         let (value, owner) = (value?, &mut self.scopes[scope]);
-        // Only the tables before a `LATERAL` have names and no rows.
-        if owner.schema.fields().is_empty() {
-            refuse(&value, "FROM", &[Call::Aggregate])?;
-        }
         let name = numbered(&format!("{name} of query {scope}"), owner.inner_aggregates.len());
         let (column, field) = (Column::from_name(&name), value.to_field(&owner.schema)?.1);
         owner.inner_aggregates.push((value, column.clone()));

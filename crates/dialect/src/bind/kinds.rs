@@ -5,6 +5,7 @@
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ExprSchema, Result};
+use datafusion::functions::core::expr_fn::get_field;
 use datafusion::logical_expr::planner::RelationPlannerContext;
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, binary_expr, cast, lit};
 use datafusion::sql::sqlparser::ast::{self, Value};
@@ -13,9 +14,10 @@ use pivotwell_protocol::Error;
 use crate::error::raise;
 use crate::functions::{
     ANY_ITEM, ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, ITEM, ITEMS, Kind, LISTS, NAMED_CAST, OF_KIND,
-    TEXT, item_type,
+    TEXT, UNTYPED, item_type,
 };
 use crate::syntax::call;
+use crate::typing::is_quoted;
 
 /// Marks an array with fewer subscripts than dimensions, until it is known whether more follow.
 const PART: &str = "part";
@@ -138,6 +140,26 @@ impl Kinds<'_> {
     fn of_array(&self, mut expr: Expr) -> Expr {
         use Operator::{Gt, GtEq, Lt, LtEq};
         let items = |array: &mut Expr| *array = ITEMS.call(vec![std::mem::take(array)]);
+        let picks = matches!(name_of(&expr), "min" | "max" | "greatest" | "least");
+        let (operands, keys) = match &mut expr {
+            Expr::ScalarFunction(call) => (&mut call.args[..], &mut [][..]),
+            Expr::AggregateFunction(call) if call.params.distinct => {
+                (&mut call.params.args[..], &mut [][..])
+            }
+            Expr::AggregateFunction(call) => {
+                (&mut call.params.args[..], &mut call.params.order_by[..])
+            }
+            Expr::WindowFunction(call) => {
+                (&mut call.params.args[..], &mut call.params.order_by[..])
+            }
+            _ => Default::default(),
+        };
+        keys.iter_mut()
+            .for_each(|key| key.expr = sort_key(std::mem::take(&mut key.expr), self.row));
+        if picks && operands.iter().all(|it| self.suits(it, Kind::Array)) {
+            operands.iter_mut().for_each(|it| *it = ARRAY_ORDER.call(vec![std::mem::take(it)]));
+            return mark(get_field(expr, "c2"), Kind::Array.name());
+        }
         match &mut expr {
             Expr::Unnest(call) => items(&mut call.expr),
             Expr::ScalarFunction(call) if call.func == *ANY_ITEM => {
@@ -186,9 +208,14 @@ impl Kinds<'_> {
             return Ok(expr.map_children(|it| self.text(it).map(Transformed::yes))?.data);
         }
         let name = name_of(&expr);
+        // A quoted constant would be read as bytes, and not as bits.
+        let is_quoted = |it: &Expr| is_quoted(it) || name_of(it) == UNTYPED.name();
+        let has_quoted =
+            matches!(&expr, Expr::BinaryExpr(it) if is_quoted(&it.left) || is_quoted(&it.right));
+        let name = if has_quoted { "text as an operand" } else { name };
         let takes_bytes = name.starts_with("sha")
             || matches!(name, "encode" | "md5" | "octet_length" | "coalesce" | "nullif")
-            || !matches!(expr, Expr::ScalarFunction(_));
+            || !has_quoted && !matches!(expr, Expr::ScalarFunction(_));
         match expr {
             Expr::Cast(ref node)
                 if kind == Kind::Bits

@@ -19,7 +19,8 @@ use datafusion::logical_expr::utils::{
     find_aggregate_exprs, find_window_exprs, grouping_set_to_exprlist,
 };
 use datafusion::logical_expr::{
-    Distinct, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Sort, SortExpr, Window, lit,
+    Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Sort, SortExpr,
+    Window, lit,
 };
 use pivotwell_protocol::{Error, SqlState};
 
@@ -133,7 +134,10 @@ impl Output {
         for (value, column) in shared.into_iter().chain(inner) {
             let (value, groups) = (as_columns(value, &computed)?, self.plan.schema());
             if !groups.has_column(&column) && reads_only(&value, groups) {
-                self.plan = extend(mem::take(&mut self.plan), vec![named(value, &column)])?;
+                let kept = groups.columns().into_iter();
+                let kept = kept.filter(|it| it.name != Aggregate::INTERNAL_GROUPING_ID);
+                let values = kept.map(Expr::from).chain([named(value, &column)]).collect();
+                self.plan = project(mem::take(&mut self.plan), values)?;
             }
         }
         let groups = self.plan.schema().clone();

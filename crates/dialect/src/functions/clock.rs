@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use chrono::Utc;
+use datafusion::arrow::array::TimestampMicrosecondArray;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{
@@ -47,7 +48,8 @@ impl ScalarUDFImpl for Clock {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let times = instant(Utc::now().timestamp_micros()).to_array_of_size(call.number_rows);
-        times.map(ColumnarValue::Array)
+        let times = (0..call.number_rows).map(|_| Utc::now().timestamp_micros());
+        let times = TimestampMicrosecondArray::from_iter_values(times).with_timezone(UTC);
+        Ok(ColumnarValue::Array(Arc::new(times)))
     }
 }

@@ -91,16 +91,23 @@ pub static ITEMS: Function = LazyLock::new(|| {
 });
 
 fn order_fields(array: &DataType) -> Fields {
-    let types = [items_type(array), DataType::new_list(DataType::Int32, true)];
-    types.into_iter().zip(["c0", "c1"]).map(|(own, name)| Field::new(name, own, true)).collect()
+    let types = [items_type(array), DataType::new_list(DataType::Int32, true), array.clone()];
+    types
+        .into_iter()
+        .zip(["c0", "c1", "c2"])
+        .map(|(own, name)| Field::new(name, own, true))
+        .collect()
 }
 
-/// Arrays are ordered by their items, and only then by their dimensions.
+/// Arrays are ordered by their items, and only then by their dimensions. The last field is the array.
 pub static ARRAY_ORDER: Function = LazyLock::new(|| {
     let returns = |types: &[DataType]| Ok(DataType::Struct(order_fields(&types[0])));
-    define("__array_order", as_given, returns, |args, _| {
+    let accepts = |types: &[DataType]| {
+        Some(vec![DataType::new_list(item_type(types.first()?)?.clone(), true)])
+    };
+    define("__array_order", accepts, returns, |args, _| {
         let (fields, nulls) = (order_fields(args[0].data_type()), args[0].logical_nulls());
-        let columns = vec![flattened(&args[0])?, extents(args[0].as_list())];
+        let columns = vec![flattened(&args[0])?, extents(args[0].as_list()), args[0].clone()];
         Ok(Arc::new(StructArray::try_new(fields, columns, nulls)?))
     })
 });

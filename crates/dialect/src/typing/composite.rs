@@ -15,8 +15,8 @@ use super::unify::common_type;
 use crate::algebra::balanced;
 use crate::functions::{
     CAST_ITEMS, CONCATENATION, JSON_SCALAR, Json, PRINT, READ_ARRAY, TEXT, TO_JSON, TO_UUID, UUID,
-    failure, holds_plain_numeric, is_fraction, is_number, is_plain_numeric, is_printed, is_row,
-    item_type, plain_numeric, provisional_type,
+    array_items, failure, holds_plain_numeric, is_fraction, is_number, is_plain_numeric,
+    is_printed, is_row, item_type, plain_numeric, provisional_type,
 };
 use crate::local_time::casts_time;
 
@@ -75,6 +75,15 @@ pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Expr {
             expr::convert(expr::convert(text, &TEXT, &exact), &exact, to)
         }
         _ if *to == UUID => TO_UUID.call(vec![expr::convert(value, from, &TEXT)]),
+        // Each item keeps the zone that the constant was written in.
+        (None, Some(_))
+            if let Expr::Literal(ScalarValue::Utf8(Some(text)), zone @ Some(_)) = &value
+                && let Some(items) = array_items(text).filter(|items| !items.is_empty()) =>
+        {
+            let item = |text| Expr::Literal(ScalarValue::Utf8(text), zone.clone());
+            let texts = DataType::new_list(DataType::Utf8, true);
+            expr::convert(make_array(items.into_iter().map(item).collect()), &texts, to)
+        }
         (None, Some(_)) if from.is_string() => {
             let texts = READ_ARRAY.call(vec![expr::convert(value, from, &TEXT)]);
             expr::convert(texts, &DataType::new_list(TEXT, true), to)

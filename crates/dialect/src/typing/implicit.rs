@@ -10,7 +10,7 @@ use datafusion::logical_expr::Expr;
 use pivotwell_protocol::{Error, SqlState};
 
 use crate::error::raise;
-use crate::functions::{is_fraction, is_number};
+use crate::functions::{is_fraction, is_number, item_type};
 use crate::names::type_name;
 
 /// Functions that print an argument of any type.
@@ -61,6 +61,16 @@ fn are_related(one: Option<Family>, other: Option<Family>) -> bool {
     }
 }
 
+/// Structs that have some names in common meet by name, which would drop a field that the other lacks.
+fn lose_fields(one: &DataType, other: &DataType) -> bool {
+    let (DataType::Struct(one), DataType::Struct(other)) = (one, other) else {
+        return item_type(one).zip(item_type(other)).is_some_and(|(a, b)| lose_fields(a, b));
+    };
+    let twins = one.iter().filter_map(|own| Some((own, other.find(own.name())?.1)));
+    (1..one.len().max(other.len())).contains(&twins.clone().count())
+        || twins.into_iter().any(|(own, twin)| lose_fields(own.data_type(), twin.data_type()))
+}
+
 /// A quoted constant that was not cast. Text with a type is `Utf8View`.
 pub fn is_quoted(expr: &Expr) -> bool {
     matches!(expr, Expr::Literal(ScalarValue::Utf8(_), _))
@@ -109,7 +119,9 @@ impl Meeting<'_> {
     pub fn check<'t>(self, types: impl IntoIterator<Item = &'t DataType>) -> Result<()> {
         let mut types = types.into_iter().filter(|data_type| !data_type.is_null());
         let Some(first) = types.next() else { return Ok(()) };
-        match types.find(|other| *other != first && !are_related(family(first), family(other))) {
+        let is_alike =
+            |other| are_related(family(first), family(other)) && !lose_fields(first, other);
+        match types.find(|other| *other != first && !is_alike(other)) {
             Some(other) => Err(self.mismatch(first, other)),
             None => Ok(()),
         }

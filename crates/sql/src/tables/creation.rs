@@ -109,8 +109,10 @@ impl Creation {
             if padded_width(field).is_some() && padded_width(&stored).is_none() {
                 stored = padded(stored, 0);
             }
-            if Kind::of(query.schema().field(position)) == Some(Kind::Array) {
-                stored = Kind::Array.mark(stored);
+            if let Some(kind @ (Kind::Array | Kind::Bits)) =
+                Kind::of(query.schema().field(position))
+            {
+                stored = kind.mark(stored);
             }
             fields.push(stored);
             constraints.lengths.push(declared.length);

@@ -6,7 +6,7 @@
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::Column;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
-use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan, TableScan};
 use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
 use itertools::Itertools;
 use pivotwell_catalog::{Layout, Rounding};
@@ -86,10 +86,41 @@ impl Declared {
             LogicalPlan::RecursiveQuery(_) => return Self::COMPUTED,
             _ => column(),
         };
-        let Expr::Column(column) = &value else { return Self::by_cast(&value) };
-        let mut inputs = plan.inputs().into_iter();
-        let source = inputs.find_map(|it| Some((it, it.schema().maybe_index_of_column(column)?)));
-        source.map_or(Self::COMPUTED, |(input, at)| Self::by_query(input, at, layouts))
+        Self::by_value(&value, plan, layouts)
+    }
+
+    /// Of an expression of this node. A choice has what all of its values agree on.
+    #[recursive::recursive]
+    fn by_value(value: &Expr, node: &LogicalPlan, layouts: &Layouts) -> Self {
+        let choices = match value {
+            Expr::Column(column) => {
+                let mut inputs = node.inputs().into_iter();
+                let source =
+                    inputs.find_map(|it| Some((it, it.schema().maybe_index_of_column(column)?)));
+                return source
+                    .map_or(Self::COMPUTED, |(input, at)| Self::by_query(input, at, layouts));
+            }
+            Expr::ScalarSubquery(query) => return Self::by_query(&query.subquery, 0, layouts),
+            Expr::ScalarFunction(call)
+                if matches!(call.name(), "coalesce" | "greatest" | "least") =>
+            {
+                call.args.iter().collect()
+            }
+            Expr::Case(Case { when_then_expr, else_expr: Some(otherwise), .. }) => when_then_expr
+                .iter()
+                .map(|(_, result)| &**result)
+                .chain([&**otherwise])
+                .collect_vec(),
+            _ => return Self::by_cast(value),
+        };
+        let input = pivotwell_dialect::input_schema(node).ok();
+        let each = choices.into_iter().map(|it| {
+            (
+                input.as_ref().and_then(|input| it.get_type(input).ok()),
+                Self::by_value(it, node, layouts),
+            )
+        });
+        each.into_iter().all_equal_value().map_or(Self::COMPUTED, |(_, own)| own)
     }
 
     fn by_cast(value: &Expr) -> Self {

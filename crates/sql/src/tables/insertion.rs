@@ -334,19 +334,11 @@ fn spelled(data_type: &DataType) -> Option<ast::DataType> {
 
 fn check_assignable(given: &DataType, column: &Field) -> Result<()> {
     let (given, wanted) = (&provisional_type(given), &provisional_type(column.data_type()));
-    let is_moment = |it: &DataType| matches!(it, DataType::Date32 | DataType::Timestamp(..));
-    let is_span = |it: &DataType| matches!(it, DataType::Interval(_) | DataType::Duration(_));
-    let alike = std::mem::discriminant(given) == std::mem::discriminant(wanted)
-        || given.is_numeric() && wanted.is_numeric()
-        || is_moment(given) && is_moment(wanted)
-        || is_span(given) && is_span(wanted)
-        || given.is_binary() && wanted.is_binary()
-        || given.is_nested() && wanted.is_nested();
     if let Some(lost) = lost_field(given, wanted) {
         let message = format!("column \"{}\" has no field \"{lost}\"", column.name());
         return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
     }
-    if alike || given.is_null() || given.is_string() || wanted.is_string() {
+    if is_assignable(given, wanted) {
         return Ok(());
     }
     let name = |it: &DataType| {
@@ -359,6 +351,31 @@ fn check_assignable(given: &DataType, column: &Field) -> Result<()> {
         name(given)
     );
     Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Cast the expression."))
+}
+
+fn is_assignable(given: &DataType, wanted: &DataType) -> bool {
+    use DataType::*;
+    match (given, wanted) {
+        _ if given.is_null() || given.is_string() || wanted.is_string() => true,
+        (Dictionary(_, values), _) => is_assignable(values, wanted),
+        (List(own) | LargeList(own) | FixedSizeList(own, _), List(other)) => {
+            is_assignable(own.data_type(), other.data_type())
+        }
+        (Struct(own), Struct(others)) => own.iter().all(|own| {
+            others
+                .find(own.name())
+                .is_none_or(|(_, it)| is_assignable(own.data_type(), it.data_type()))
+        }),
+        (Date32 | Timestamp(..), Date32 | Timestamp(..))
+        | (Timestamp(..) | Interval(_) | Time32(_) | Time64(_), Time32(_) | Time64(_))
+        | (Interval(_) | Duration(_) | Time32(_) | Time64(_), Interval(_) | Duration(_)) => true,
+        _ => {
+            std::mem::discriminant(given) == std::mem::discriminant(wanted)
+                || given.is_numeric() && wanted.is_numeric()
+                || given.is_binary() && wanted.is_binary()
+                || given.is_nested() && wanted.is_nested()
+        }
+    }
 }
 
 /// A struct is cast by the names of its fields, which would drop one that the column lacks.
