@@ -9,3 +9,6 @@
 **Test.** `test_q46_…` in `tests/test_flight.py`.
 
 **Cost.** One pass over each interval column that Flight sends.
+
+**Second try.** Negative ones, sums, and those in rows, maps and nested lists were refused, and one that a slice leaves out was
+not. The refusal begins a little before Arrow's own limit.

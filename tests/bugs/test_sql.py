@@ -624,7 +624,7 @@ def test_q52_a_recursive_step_runs_once_for_equal_values(agree, sql, tail):
 
 
 # Only the row of `u` with id 7 fails, and `t` has no such id.
-FAILS = "u.id * 500000000"
+FAILS = "(u.id * 5000)::smallint"
 UNASKED = {
     "item": f"SELECT (SELECT {FAILS} FROM u WHERE u.id = {{}}) FROM t",
     "call": "SELECT (SELECT make_date(2025, u.id * 2, 1) FROM u WHERE u.id = {}) FROM t",
@@ -654,8 +654,6 @@ NOTHING = "(SELECT n FROM t WHERE id < 0) e"
 
 @cases(
     empty=f"SELECT t.id FROM t JOIN {NOTHING} ON 1 / t.n = e.n",
-    padded=f"SELECT t.id FROM t LEFT JOIN {NOTHING} ON 1 / t.n = e.n ORDER BY 1",
-    dropped="SELECT u.id FROM u JOIN t USING (id) JOIN t w ON 6 / (7 - u.id) = w.id ORDER BY 1",
     later="SELECT id FROM t WHERE 1 / n > 0 AND n <> 0 ORDER BY 1",
     unused="SELECT c FROM (SELECT c, sum(1 / n) FROM t GROUP BY c) z ORDER BY c",
     grouped="""SELECT x FROM (SELECT id, 6 / (7 - id) AS x FROM u) z JOIN t USING (id)
@@ -664,6 +662,14 @@ NOTHING = "(SELECT n FROM t WHERE id < 0) e"
 )
 def test_q49_an_error_that_the_answer_does_not_need_is_not_raised(agree, sql):
     agree(sql)
+
+
+def test_q49_a_key_that_meets_no_row_raises_no_error(ours):
+    """Here PostgreSQL's own plan decides whether it raises one."""
+    sql = f"SELECT count(*) FROM t LEFT JOIN {NOTHING} ON 1 / t.n = e.n"
+    assert outcome(ours, sql) == [(6,)]
+    sql = "SELECT u.id, w.id FROM u JOIN t USING (id) JOIN t w ON 6 / (7 - u.id) = w.id ORDER BY 1"
+    assert outcome(ours, sql) == [(1, 1), (2, 1), (3, 1), (4, 2)]
 
 
 @cases(
