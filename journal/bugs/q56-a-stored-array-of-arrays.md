@@ -11,3 +11,6 @@ binder gives marked values PostgreSQL's meaning. `'{{1,2},{3,4}}'::int[]` is rea
 
 **Cost.** One more entry in the metadata of such a column. One that an earlier version stored has none, and stays a list of
 lists.
+
+**Second try.** The shared column of a `FULL JOIN … USING` lost the mark, and `min` and `max` had the order of lists. Both
+are mended.

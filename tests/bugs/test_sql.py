@@ -768,6 +768,8 @@ def test_q55_a_char_keeps_its_spaces_beside_another_width(agree, sql):
         CREATE TABLE q56b AS SELECT * FROM q56a; CREATE VIEW q56c AS SELECT * FROM q56b;
         SELECT x[1] AS p, x[2][1] AS q, e, n FROM q56c, unnest(x) WITH ORDINALITY z (e, n)
         ORDER BY x, n""",
+    shared="""SELECT unnest(x) FROM (SELECT ARRAY[[id, a]] AS x FROM u) y
+        FULL JOIN (SELECT ARRAY[[id, a]] AS x FROM t) z USING (x) ORDER BY 1""",
     written="SELECT unnest('{{1,2},{3,4}}'::int[]) + 1, 3 = ANY (ARRAY[[1, 2], [3, 4]])",
 )
 def test_q56_a_stored_array_of_arrays_has_dimensions(agree, sql):

@@ -297,7 +297,11 @@ fn joined(left: Relation, kind: JoinType, right: Relation, on: Vec<Expr>) -> Res
 fn merged(kind: JoinType, sides: [(&LogicalPlan, &Column); 2]) -> Result<Expr> {
     let [left, right] = sides.map(|(_, key)| Expr::from(key.clone()));
     if kind == JoinType::Full {
-        return Ok(coalesce(vec![left, right]));
+        let field = sides[0].0.schema().field_from_column(sides[0].1)?;
+        let marks = crate::Kind::of(field).into_iter();
+        return Ok(
+            marks.fold(coalesce(vec![left, right]), |it, own| super::kinds::mark(it, own.name()))
+        );
     }
     let [first, second] = sides.map(|(rows, key)| final_type(rows, key));
     let (first, second) = (first?, second?);

@@ -37,7 +37,7 @@ pub fn sort_key(key: Expr, input: &DFSchema) -> Expr {
     if kind_of(&key, input) == Some(Kind::Array) { ARRAY_ORDER.call(vec![key]) } else { key }
 }
 
-fn mark(value: Expr, name: &str) -> Expr {
+pub fn mark(value: Expr, name: &str) -> Expr {
     OF_KIND.call(vec![value, lit(name)])
 }
 
