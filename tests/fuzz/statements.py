@@ -5,6 +5,9 @@
 They are about names and clauses, and not about values: aliases that hide columns, `USING`,
 `LATERAL`, `DISTINCT ON`, positions, calls that yield rows or draw, queries of no table, and writes
 that are read back. Each has one right answer, since whatever picks rows sorts by all columns last.
+
+The rows, and the names and types of the columns, must be PostgreSQL's. Only the zeros at the end
+of a `numeric` may differ, and the order where the statement asks for none.
 """
 
 import argparse
@@ -15,6 +18,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from random import Random
+from typing import NamedTuple
 
 import psycopg
 
@@ -28,11 +32,18 @@ INSERT INTO t VALUES (1, 1, 30, 1.5), (2, 2, 2, 2), (3, 10, 1, -1.25), (4, NULL,
 CREATE TABLE u (id int NOT NULL, a bigint, b int);
 INSERT INTO u VALUES (1, 1, 1), (2, 2, 20), (3, 2, NULL), (4, NULL, 4), (7, 7, 2)
 """
+#: Their likes, for queries of no table.
+ROWS = {
+    "t": "(VALUES (1, 1, 30::bigint, 1.50), (2, 2, 2, 2), (4, NULL, 5, NULL), (5, 2, NULL, 2.49))",
+    "u": "(VALUES (1, 1::bigint, 1), (2, 2, 20), (3, 2, NULL), (4, NULL, 4), (7, 7, 2))",
+}
 COLUMNS = {"t": ["id", "a", "b", "c"], "u": ["id", "a", "b"]}
 NAMES = ["id", "a", "b", "c", "value"]
 # PostgreSQL's own limits, and ours.
 REFUSALS = ("0A000", "54001")
-SILENT = ("other rows", "ambiguous")
+SILENT = ("other rows", "other columns", "accepted")
+#: From this seed on, three statements in four are drawn from `MoreClauses`.
+FIRST_WIDE_SEED = 1001
 
 
 class Statements:
@@ -143,7 +154,8 @@ class Statements:
         x, y = self.value(scope, 2), self.value(own, 1)
         others = [
             f"unnest(ARRAY[{x}, {y}])",
-            f"generate_series(1, 2) + {x}",
+            # PostgreSQL folds a sum with a constant NULL, and so loses the rows of the series.
+            f"generate_series(1, 2) + coalesce({x}, 0)",
             f"sum({self.pick(own)}) OVER (PARTITION BY {y} + {self.pick(own)})",
         ]
         return self.pick(others) if self.chance(0.2) else x
@@ -178,23 +190,218 @@ class Statements:
         return [query]
 
 
-def outcome(connection: psycopg.Connection, script: list[str]) -> list | str:
+class MoreClauses(Statements):
+    """Also set operations, `WITH`, wildcards, grouping sets, frames and sorted subqueries."""
+
+    def __init__(self, seed: int):
+        super().__init__(seed)
+        self.reads_no_table = self.chance(0.25)
+
+    def value(self, scope: list[str], depth: int) -> str:
+        if depth <= 0 or self.chance(0.7):
+            return super().value(scope, depth)
+        x, y = (self.value(scope, depth - 1) for _ in range(2))
+        if self.chance(0.6):
+            return self.pick(
+                [
+                    f"(({x} > 1) = {y} {self.pick(['IN (1, 2)', 'BETWEEN 2 AND 9'])})::int",
+                    f"({x} IN ((SELECT 2), {y}))::int",
+                    f"(({x})::int / nullif(({y})::int, 0))",
+                    f"greatest({x}, {y})",
+                    f"({x} - ({y} - 1))",
+                    f"({x})::bigint",
+                    f"length(({x})::int::text || 'x')",
+                ]
+            )
+        rows, inner = self.tables(scope, 0)
+        item, key = self.pick(inner), self.pick(inner)
+        rest = f"FROM {rows} WHERE {self.pick(inner)} {self.pick(['=', '<', '<>'])} {y}"
+        test = self.pick(["IN", "NOT IN", "> ALL", "<= ANY"])
+        return self.pick(
+            [
+                f"({x} {test} (SELECT {item} {rest}))::int",
+                f"(SELECT count({item}) {rest})",
+                f"(SELECT {item} AS a {rest} ORDER BY {key} + 0 DESC, 1 LIMIT 1)",
+                f"(ARRAY(SELECT {item} {rest} ORDER BY {key} + 0, 1))[2]",
+            ]
+        )
+
+    def table(self, outer: list[str], before: list[str], depth: int) -> tuple[str, list[str], str]:
+        kind, name = self.random.random(), self.pick(NAMES)
+        if kind < 0.04 and before:
+            series = f"LATERAL generate_series(1, least(({self.pick(before)})::int, 3))"
+            return series, [name], f" ({name})"
+        if kind < 0.08:
+            items = f"ARRAY[{self.value(outer, 1)}, 2, 1]"
+            return f"unnest({items}) WITH ORDINALITY", [name, "ordinality"], f" ({name})"
+        if kind < 0.13 and depth > 0:
+            step = f"{self.pick(['UNION', 'UNION ALL'])} SELECT n + 1 FROM r WHERE n < 3"
+            seed = "VALUES (1), (2)" if self.reads_no_table else "SELECT id FROM u WHERE id < 3"
+            query = f"(WITH RECURSIVE r (n) AS ({seed} {step}) SELECT * FROM r)"
+            return query, [name], f" ({name})"
+        table, names, listed = super().table(outer, before, depth)
+        if self.reads_no_table and table in COLUMNS:
+            return ROWS[table], names, f" ({', '.join(names)})"
+        return table, names, listed
+
+    def tables(self, outer: list[str], depth: int) -> tuple[str, list[str]]:
+        if self.chance(0.85):
+            return super().tables(outer, depth)
+        left, names, left_list = self.table(outer, [], depth)
+        right, others, right_list = self.table(outer, [], 0)
+        kind = self.pick(["JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"])
+        text = f"{left} t{left_list} NATURAL {kind} {right} x{right_list}"
+        bare = list(dict.fromkeys(names + others))
+        if self.chance(0.3):
+            return f"({text}) u", bare + [f"u.{name}" for name in bare]
+        return text, bare + [f"t.{name}" for name in names] + [f"x.{name}" for name in others]
+
+    def item(self, scope: list[str], own: list[str]) -> str:
+        if self.chance(0.85):
+            return super().item(scope, own)
+        bounds = ["UNBOUNDED PRECEDING", "2 PRECEDING", "CURRENT ROW", "1 FOLLOWING"]
+        bounds += ["9223372036854775807 FOLLOWING", "UNBOUNDED FOLLOWING"]
+        start = self.random.randrange(4)
+        frame = f"BETWEEN {bounds[start]} AND {self.pick(bounds[max(start, 1) :])}"
+        units = "RANGE" if "807" in frame else self.pick(["RANGE", "GROUPS"])
+        x, order = self.value(own, 1), f"ORDER BY {self.pick(own)} + 0 {self.direction()}"
+        calls = [f"sum({x})", f"count({x})", f"min({x})", f"bit_xor(({x})::int)"]
+        calls += ["rank()", "dense_rank()"]
+        partition = f"PARTITION BY {self.pick(own)} " * self.chance(0.3)
+        return f"{self.pick(calls)} OVER ({partition}{order} {units} {frame})"
+
+    def direction(self) -> str:
+        return self.pick(["", "DESC", "NULLS FIRST", "DESC NULLS LAST"])
+
+    def aggregate(self, own: list[str]) -> str:
+        x, y = f"{self.pick(own)} + {self.value(own, 1)}", self.pick(own)
+        rows = f" FILTER (WHERE {self.pick(own)} > 1)" * self.chance(0.2)
+        return self.pick(
+            [
+                f"count(*){rows}",
+                f"{self.pick(['sum', 'count', 'max'])}({self.pick(['', 'DISTINCT '])}{x}){rows}",
+                f"bit_xor(DISTINCT ({x})::int){rows}",
+                f"percentile_disc(0.5) WITHIN GROUP (ORDER BY {x}){rows}",
+                f"(array_agg({y} ORDER BY {x} {self.direction()}, {y}){rows})[1]",
+            ]
+        )
+
+    def select(self, outer: list[str], depth: int) -> tuple[str, list[str]]:
+        if self.chance(0.55):
+            return super().select(outer, depth)
+        forms = [self.combined, self.shared, self.starred, self.grouped, self.in_order]
+        query, names = self.pick(forms)(outer, depth)
+        if self.chance(0.5):
+            every = ", ".join(str(at + 1) for at in range(len(names)))
+            key = self.pick([*names, len(names), f"({len(names)})"])
+            query += f" ORDER BY {key} {self.direction()}, {every}"
+            query += self.pick([" LIMIT 3", " OFFSET 1 LIMIT 3", " LIMIT 0", " OFFSET 1"])
+        return query, names
+
+    def combined(self, outer: list[str], depth: int) -> tuple[str, list[str]]:
+        left, names = super().select(outer, max(depth - 1, 0))
+        rows, own = self.tables(outer, 0)
+        items = ", ".join(self.value(own, 1) for _ in names)
+        operator = self.pick(["UNION", "INTERSECT", "EXCEPT"]) + self.pick(["", " ALL"])
+        return f"({left}) {operator} SELECT {items} FROM {rows}", names
+
+    def shared(self, outer: list[str], depth: int) -> tuple[str, list[str]]:
+        query, names = super().select(outer, max(depth - 1, 0))
+        key, name = self.pick(names), self.pick(["w", "x", "t"])
+        again = [
+            f"{name} LEFT JOIN (SELECT DISTINCT {key} FROM {name}) u USING ({key})",
+            f"{name} u WHERE {key} <= (SELECT max({key}) FROM {name} z WHERE z.{key} <> u.{key})",
+            name,
+        ]
+        fence = self.pick(["", "MATERIALIZED "])
+        listed = ", ".join(names)
+        return f"WITH {name} AS {fence}({query}) SELECT {listed} FROM {self.pick(again)}", names
+
+    def starred(self, outer: list[str], depth: int) -> tuple[str, list[str]]:
+        table, names, listed = self.table(outer, [], depth)
+        items = f"{self.pick(['*', 'z.*'])}, {self.value(names, 1)} AS extra"
+        names = [*names, "extra"]
+        every = [str(at + 1) for at in range(len(names))]
+        key, rest = self.pick(every), f"{items} FROM {table} z{listed}"
+        keys = ", ".join(every)
+        forms = [
+            f"SELECT {rest}",
+            f"SELECT {rest} GROUP BY {keys}",
+            f"SELECT * FROM (SELECT DISTINCT ON ({key}) {rest} ORDER BY {key}, {keys}) z",
+        ]
+        return self.pick(forms), names
+
+    def grouped(self, outer: list[str], depth: int) -> tuple[str, list[str]]:
+        rows, own = self.tables([], depth)
+        x, y = (f"{self.pick(own)} + {self.value(own, 1)}" for _ in range(2))
+        p, q = self.pick([x, "1"]), self.pick([y, "2"])
+        sets = [f"{p}, {q}", f"ROLLUP ({p}, {q})", f"CUBE ({p}, {q})", f"{p}, ROLLUP ({q})"]
+        sets += [f"GROUPING SETS (({p}, {q}), ({q}), ())"]
+        call = self.aggregate(own)
+        last = [self.aggregate(own), f"grouping({x}, {y})", f"sum({call}) OVER (PARTITION BY {x})"]
+        names = self.random.sample(NAMES, 4)
+        items = zip([x, y, call, self.pick(last)], names, strict=True)
+        listed = ", ".join(f"{item} AS {name}" for item, name in items)
+        having = f" HAVING {self.aggregate(own)} > 1" * self.chance(0.3)
+        return f"SELECT {listed} FROM {rows} GROUP BY {self.pick(sets)}{having}", names
+
+    def in_order(self, outer: list[str], depth: int) -> tuple[str, list[str]]:
+        rows, own = self.tables(outer, depth)
+        order = f"ORDER BY {self.value(own, 1)} + 0 {self.direction()}, 1"
+        source = f"(SELECT {self.value(own, 1)} AS a FROM {rows} {order}) z"
+        items = [
+            "a, row_number() OVER () AS b",
+            "a, lag(a) OVER () AS b",
+            "(array_agg(a))[1] AS a, (array_agg(a))[3] AS b",
+        ]
+        return f"SELECT {self.pick(items)} FROM {source}", ["a", "b"]
+
+    def script(self) -> list[str]:
+        if self.chance(0.95):
+            return super().script()
+        query, _ = self.select([], 1)
+        made = self.pick(
+            [
+                [f"CREATE TABLE w AS {query}", f"INSERT INTO w {query}", "SELECT * FROM w"],
+                [f"CREATE TABLE w AS {query}", "INSERT INTO w VALUES (0.75)", "SELECT * FROM w"],
+                [f"CREATE VIEW v AS {query}", "SELECT * FROM v"],
+            ]
+        )
+        return ["DROP TABLE IF EXISTS w", "DROP VIEW IF EXISTS v", *made]
+
+
+def draw(seed: int) -> list[str]:
+    is_wide = seed >= FIRST_WIDE_SEED and seed % 4 != 1
+    return (MoreClauses if is_wide else Statements)(seed).script()
+
+
+class Answer(NamedTuple):
+    columns: list[tuple[str, int]]
+    rows: list[tuple]
+
+
+def outcome(connection: psycopg.Connection, script: list[str]) -> Answer | str:
+    """The answer of the last statement, or the SQLSTATE of the first that fails."""
     try:
-        rows = [connection.execute(statement) for statement in script][-1].fetchall()
+        cursor = [connection.execute(statement, prepare=False) for statement in script][-1]
     except psycopg.Error as error:
         return error.sqlstate or "lost"
-    is_sorted = script[-1].endswith("LIMIT 3")
-    return (
-        rows if is_sorted else sorted(rows, key=lambda row: [(it is None, it or 0) for it in row])
-    )
+    rows = cursor.fetchall()
+    if not script[-1].endswith(("LIMIT 3", "OFFSET 1")):
+        rows.sort(key=lambda row: [(it is None, it or 0) for it in row])
+    return Answer([(column.name, column.type_code) for column in cursor.description], rows)
 
 
-def verdict(ours: list | str, expected: list | str) -> str:
+def verdict(ours: Answer | str, expected: Answer | str) -> str:
+    if isinstance(ours, str) and ours[:2] in ("XX", "lo"):
+        return "failed"
     if isinstance(expected, str):
-        return "ambiguous" if expected == "42702" and isinstance(ours, list) else "invalid"
+        return "invalid" if isinstance(ours, str) or expected in REFUSALS else "accepted"
     if isinstance(ours, str):
         return "refused" if ours in REFUSALS else "failed"
-    return "same" if ours == expected else "other rows"
+    if ours.rows != expected.rows:
+        return "other rows"
+    return "same" if ours.columns == expected.columns else "other columns"
 
 
 @contextmanager
@@ -217,7 +424,7 @@ def fuzz(folder: Path, seeds: range) -> Iterator[tuple[str, str]]:
     """Each statement's verdict, and what shows it."""
     with servers(folder) as both:
         for seed in seeds:
-            script = Statements(seed).script()
+            script = draw(seed)
             ours, expected = (outcome(connection, script) for connection in both)
             shown = f"{seed}: {'; '.join(script)}\n  ours {ours}\n  PostgreSQL {expected}"
             yield verdict(ours, expected), shown
