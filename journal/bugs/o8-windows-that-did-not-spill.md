@@ -12,3 +12,6 @@ counted row of a frame on one side.
 The second caught a first try that lost the offset, which DataFusion leaves out of a bound call's arguments.
 
 **Cost.** `lag … IGNORE NULLS` no longer streams: it waits for its partition's end.
+
+**Second try.** Twenty-three calls over a partition of 600,000 rows on 192 MiB. Those with an offset of 400,000 did not
+end ([o13](o13-windows-that-reach-far.md)), and the others agreed with PostgreSQL.

@@ -4,7 +4,8 @@
 
 **Cause.** DataFusion refuses such bounds.
 
-**Fix.** Typing makes it a frame of the current row, and leaves that row out.
+**Fix.** Our own frames compute it. A first fix emptied it in typing, which was wrong: see
+[q65](q65-range-taken-for-empty.md).
 
 **Test.** `test_q47_…` in `tests/bugs/test_sql.py`.
 

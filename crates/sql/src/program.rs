@@ -24,13 +24,14 @@ use datafusion::common::{DFSchema, Result, internal_datafusion_err, internal_err
 use datafusion::execution::{SessionState, TaskContext};
 use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::execution_props::ExecutionProps;
+use datafusion::logical_expr::expr::{NullTreatment, WindowFunction};
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::physical_expr::aggregate::{
     AggregatePhysicalExpressions, LoweredAggregate, LoweredAggregateBuilder,
 };
-use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+use datafusion::physical_expr::{PhysicalExpr, create_physical_expr, create_physical_sort_exprs};
 use datafusion::physical_plan::WindowExpr;
-use datafusion::physical_planner::create_window_expr_with_name;
+use datafusion::physical_plan::windows::create_window_expr;
 use pivotwell_operators::kernels;
 use pivotwell_operators::write::WRITTEN_FILE;
 use pivotwell_protocol::{ColumnId, Csv, ExprId, TableId, TableSample, Target};
@@ -194,7 +195,10 @@ impl Program {
         output: ColumnId,
         input: &SchemaRef,
     ) -> Result<Arc<dyn WindowExpr>> {
-        bind_window(self.expr(id)?, output, input)
+        match self.expr(id)? {
+            Expr::WindowFunction(call) => bind_window(call, output, input),
+            other => internal_err!("{other} is not a window function"),
+        }
     }
 
     /// The bytes of its largest constant, which an expression may copy into every row.
@@ -286,14 +290,28 @@ pub(crate) fn bind(expr: &Expr, input: &SchemaRef) -> Result<Arc<dyn PhysicalExp
     kernels::accelerated(create_physical_expr(&expr, &logical, &props, &context)?, input)
 }
 
+/// DataFusion's own binding would refuse a frame that ends before it starts, and takes 40 days for
+/// less than a month.
 pub(crate) fn bind_window(
-    call: &Expr,
+    call: &WindowFunction,
     output: ColumnId,
     input: &SchemaRef,
 ) -> Result<Arc<dyn WindowExpr>> {
     let logical = DFSchema::try_from(input.clone())?;
     let (props, context) = (ExecutionProps::new(), PhysicalPlanningContext::default());
-    create_window_expr_with_name(call, output.to_string(), &logical, &props, &context)
+    let (params, one) = (&call.params, |it| create_physical_expr(it, &logical, &props, &context));
+    create_window_expr(
+        &call.fun,
+        output.to_string(),
+        &params.args.iter().map(one).collect::<Result<Vec<_>>>()?,
+        &params.partition_by.iter().map(one).collect::<Result<Vec<_>>>()?,
+        &create_physical_sort_exprs(&params.order_by, &logical, &props, &context)?,
+        Arc::new(params.window_frame.clone()),
+        input.clone(),
+        params.null_treatment == Some(NullTreatment::IgnoreNulls),
+        params.distinct,
+        params.filter.as_deref().map(one).transpose()?,
+    )
 }
 
 fn field(id: ColumnId, data_type: DataType) -> FieldRef {

@@ -6,11 +6,9 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion, TreeNodeRewriter};
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::binary::BinaryTypeCoercer;
-use datafusion::logical_expr::expr::{
-    Between, Case, InList, ScalarFunction, WindowFunction, WindowFunctionParams,
-};
+use datafusion::logical_expr::expr::{Between, Case, InList, ScalarFunction, WindowFunctionParams};
 use datafusion::logical_expr::{
-    AggregateUDF, Expr, ExprSchemable, Operator, WindowFrame, WindowFrameBound, WindowFrameUnits,
+    AggregateUDF, Expr, ExprSchemable, Operator, WindowFrameBound, WindowFrameUnits,
     WindowFunctionDefinition, binary_expr, cast, lit, when,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
@@ -118,39 +116,7 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         _ => {}
     }
-    let mut typed = coerce(expr, schema)?;
-    if let Expr::WindowFunction(call) = &mut typed {
-        empty_frame(call, schema)?;
-    }
-    Ok(typed)
-}
-
-/// A frame that ends before it starts has no rows, but for the peers of a `RANGE` key that no offset
-/// moves. DataFusion refuses it, so it becomes the current row or its peers, and all others are left out.
-fn empty_frame(call: &mut WindowFunction, schema: &DFSchema) -> Result<()> {
-    use WindowFrameBound::{CurrentRow, Following, Preceding};
-    let frame = &mut call.params.window_frame;
-    match (&frame.start_bound, &frame.end_bound) {
-        (Preceding(less), Preceding(more)) | (Following(more), Following(less))
-            if !less.is_null() && less < more => {}
-        _ => return Ok(()),
-    }
-    let (units, is_kept) = match (frame.units, &call.params.order_by[..]) {
-        (WindowFrameUnits::Range, [key]) => (frame.units, is_immovable(&key.expr, schema)?),
-        _ => (WindowFrameUnits::Rows, lit(false)),
-    };
-    *frame = WindowFrame::new_bounds(units, CurrentRow, CurrentRow);
-    match (&call.fun, call.fun.name(), &mut call.params.args[..]) {
-        (_, "first_value" | "last_value" | "nth_value", [value, ..]) => {
-            *value = datafusion::logical_expr::when(is_kept, value.clone()).end()?;
-        }
-        (WindowFunctionDefinition::AggregateUDF(_), ..) => {
-            let written = call.params.filter.take().map(|filter| *filter);
-            call.params.filter = Some(written.into_iter().fold(is_kept, Expr::and).into())
-        }
-        _ => {}
-    }
-    Ok(())
+    coerce(expr, schema)
 }
 
 /// Whether `key` is NULL, infinite or not a number.
@@ -515,6 +481,12 @@ fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
     match call.func.name() {
         "nullif" => return null_if(call, schema),
         name @ ("coalesce" | "greatest" | "least" | "make_array") => {
+            // DataFusion makes one array of columns that have no type, however many their rows.
+            for arg in call.args.iter_mut().filter(|it| it.try_as_col().is_some()) {
+                if arg.get_type(schema)?.is_null() {
+                    *arg = lit(ScalarValue::Null);
+                }
+            }
             let construct = name.trim_start_matches("make_").to_uppercase();
             unify(call.args.iter_mut().collect(), schema, Meeting::Choice(&construct))?;
         }

@@ -21,11 +21,14 @@ use datafusion::common::{Result, ScalarValue, internal_err, not_impl_err};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::expr::NullTreatment;
-use datafusion::logical_expr::{Expr, WindowFrameUnits, WindowFunctionDefinition, cast};
+use datafusion::logical_expr::{
+    Expr, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast,
+};
 use datafusion::physical_expr::{LexOrdering, PhysicalExpr, PhysicalSortExpr};
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
 use datafusion::physical_plan::windows::BoundedWindowAggExec;
 use datafusion::physical_plan::{InputOrderMode, WindowExpr};
+use datafusion::physical_planner::is_window_frame_bound_valid;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pivotwell_operators::exchange::compact_bytes;
@@ -42,6 +45,8 @@ use crate::program::{Program, bind, bind_window};
 
 /// DataFusion makes a partition's results one by one, as scalars.
 const RESULT_BYTES_A_ROW: usize = 128;
+/// The bounded operator holds all the rows that an offset reaches over, and copies them for each batch.
+const NEAR_ROWS: u64 = 16_384;
 
 pub(super) fn window(
     program: &Program,
@@ -168,7 +173,7 @@ impl Call {
             is_aggregate,
             skips_nulls: ignores_nulls && !is_aggregate && picks.contains(&call.fun.name()),
             filter: call.params.filter.as_ref().map(|filter| bind(filter, &input)).transpose()?,
-            expr: bind_window(&Expr::WindowFunction(call), output, &input)?,
+            expr: bind_window(&call, output, &input)?,
         })
     }
 
@@ -199,17 +204,34 @@ impl Call {
 
     /// A frame that is not counted in rows waits for all of a row's peers, however many they are.
     fn streams(&self) -> bool {
-        let near = match self.reads_frame() {
-            true => self.expr.get_window_frame().units == WindowFrameUnits::Rows,
-            false => !self.searches(),
+        let frame = self.expr.get_window_frame();
+        let is_far = |bound: &WindowFrameBound| match bound {
+            WindowFrameBound::Preceding(rows) | WindowFrameBound::Following(rows) => {
+                matches!(rows, ScalarValue::UInt64(Some(NEAR_ROWS..)))
+            }
+            WindowFrameBound::CurrentRow => false,
+        };
+        let counts_few = || self.integer(1).is_ok_and(|it| it.unsigned_abs() < NEAR_ROWS);
+        let near = match &*self.function {
+            "lag" | "lead" => !self.searches() && counts_few(),
+            "nth_value" if !counts_few() => false,
+            _ if self.reads_frame() => {
+                frame.units == WindowFrameUnits::Rows
+                    && !is_far(&frame.start_bound)
+                    && !is_far(&frame.end_bound)
+                    && is_window_frame_bound_valid(frame)
+            }
+            _ => true,
         };
         near && self.expr.uses_bounded_memory() && !self.is_quadratic()
     }
 
-    /// DataFusion takes an offset that overflows to the partition's edge, past the NULL keys.
+    /// DataFusion takes an offset that overflows to the partition's edge, past the NULL keys. It
+    /// has no frames that end before they start.
     fn evaluate(&self, partition: &RecordBatch, memory: &MemoryReservation) -> Result<ArrayRef> {
-        let has_offset = self.reads_frame() && has_range_offset(self.expr.get_window_frame());
-        if !has_offset && !self.searches() {
+        let frame = self.expr.get_window_frame();
+        let is_ours = has_range_offset(frame) || !is_window_frame_bound_valid(frame);
+        if !(is_ours && self.reads_frame() || self.searches()) {
             return self.expr.evaluate(partition);
         }
         let mut results = frames::evaluate(self, partition, memory.new_empty())?;
