@@ -50,6 +50,7 @@ fn run_passes(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
         Simplifier::new(state.config_options().clone(), zone_of(state), times_of(state));
     let plan = with_deep_stack(|| {
         typing::resolve(plan, &simplifier)
+            .and_then(typing::keep_order)
             .and_then(guards::guard_subqueries)
             .and_then(subquery::unnest)
             .and_then(|plan| check_plan(&plan).map(|()| plan))

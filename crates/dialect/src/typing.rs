@@ -39,6 +39,7 @@ pub use self::expr::{coerce, compare, convert, has_order};
 pub use self::implicit::is_quoted;
 pub use self::keys::field_has_spellings;
 pub use self::numbers::is_integer_series;
+pub use self::order::keep as keep_order;
 pub use self::parameters::ParameterTypes;
 pub use self::text::{with_own_spaces, with_spaces};
 pub use self::unify::common_type;
@@ -152,7 +153,8 @@ impl<'a> Typing<'a> {
                 sets::union_all(node)
             }
             LogicalPlan::Distinct(Distinct::All(input)) => sets::distinct(take(input)),
-            LogicalPlan::Limit(node) => self.limit(node),
+            LogicalPlan::Limit(node) => map_inputs(self.limit(node)?, order::keep),
+            LogicalPlan::Sort(_) => return order::break_ties(keys::plan(self.exprs(plan)?)?),
             LogicalPlan::Values(node) => sets::values(node, self.keeps_zeros, |value| {
                 self.expr(value, &Arc::new(DFSchema::empty()))
             }),

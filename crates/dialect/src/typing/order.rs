@@ -1,18 +1,30 @@
-//! The order of a sorted subquery, for the calls that read its rows and name no order of their own.
+//! The order of rows that SQL leaves open, but that PostgreSQL's users count on.
 //!
-//! SQL leaves that open, but PostgreSQL's users count on it. Rows have no order here once they leave a
-//! sort, so its keys are carried up as columns, and become the call's own.
+//! A sorted subquery has one, and so have the items of an array. Rows have no order here once they
+//! leave a sort or meet a join. So the keys of that order are carried up as columns, to the call, the
+//! limit or the client that needs them.
 
 use std::sync::Arc;
 
-use datafusion::common::{Column, Result};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Column, RecursionUnnestOption, Result};
+use datafusion::datasource::source_as_provider;
+use datafusion::functions_nested::expr_fn::{array_length, gen_series};
+use datafusion::functions_table::generate_series::{GenerateSeriesTable, GenericSeriesState};
+use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, SortExpr, SubqueryAlias, WindowFrameUnits,
+    Expr, ExprSchemable, LogicalPlan, Sort, SortExpr, SubqueryAlias, TableScan, Union, Unnest,
+    WindowFrameUnits, lit, try_cast,
 };
 
 use super::has_order;
-use crate::algebra::{columns, extend, map_exprs, map_inputs, named, project, refresh, take};
+use crate::algebra::{
+    columns, contains, extend, map_exprs, map_inputs, mentions, named, project, refresh, take,
+    union, values,
+};
 use crate::names::numbered;
+use crate::subquery::{is_outer, is_subquery};
 use crate::with::computed_once;
 
 /// An aggregate or a window whose input is typed. That input can gain columns.
@@ -20,7 +32,7 @@ pub fn imply(node: LogicalPlan) -> Result<LogicalPlan> {
     if !node.expressions().into_iter().any(|call| open_order(&mut call.unalias()).is_some()) {
         return Ok(node);
     }
-    let (input, keys) = with_keys(node.inputs()[0].clone(), true)?;
+    let (input, keys) = with_keys(node.inputs()[0].clone(), Search::below(&node))?;
     if keys.is_empty() {
         return Ok(node);
     }
@@ -28,6 +40,57 @@ pub fn imply(node: LogicalPlan) -> Result<LogicalPlan> {
         open_order(&mut call).into_iter().for_each(|order| *order = keys.clone());
         Ok(call)
     })
+}
+
+/// Sorts the typed rows that a limit or the client reads, if they would lose their order on the way.
+pub fn keep(rows: LogicalPlan) -> Result<LogicalPlan> {
+    let search = Search::below(&rows);
+    if !loses_order(&rows, false, search) {
+        return Ok(rows);
+    }
+    match with_keys(rows.clone(), search)? {
+        (_, keys) if keys.is_empty() => Ok(rows),
+        (input, expr) => {
+            let sorted = LogicalPlan::Sort(Sort { expr, input: input.into(), fetch: None });
+            project(sorted, columns(rows.schema()))
+        }
+    }
+}
+
+#[recursive::recursive]
+fn loses_order(plan: &LogicalPlan, is_moved: bool, search: Search) -> bool {
+    let has_own_order = |part: &Expr| {
+        matches!(part, Expr::WindowFunction(call)
+            if !call.params.order_by.is_empty() || !call.params.partition_by.is_empty())
+    };
+    let moves = match plan {
+        LogicalPlan::Sort(_) => return is_moved,
+        LogicalPlan::Window(_) if mentions(plan, has_own_order) => return false,
+        LogicalPlan::Window(_) | LogicalPlan::Unnest(_) => true,
+        LogicalPlan::Projection(_)
+        | LogicalPlan::Filter(_)
+        | LogicalPlan::Limit(_)
+        | LogicalPlan::SubqueryAlias(_) => mentions(plan, is_subquery),
+        _ => return search.numbers_rows,
+    };
+    loses_order(plan.inputs()[0], is_moved || moves, search)
+}
+
+/// The items of an array stay in their order where a typed sort has ties.
+pub fn break_ties(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Sort(mut sort) = plan else { return Ok(plan) };
+    let LogicalPlan::Projection(select) = sort.input.as_ref() else {
+        return Ok(LogicalPlan::Sort(sort));
+    };
+    let LogicalPlan::Unnest(items) = select.input.as_ref() else {
+        return Ok(LogicalPlan::Sort(sort));
+    };
+    let own = columns(&select.schema);
+    let (items, positions) = with_positions(items.clone())?;
+    let exprs = select.expr.iter().cloned().chain(positions.iter().map(|key| key.expr.clone()));
+    sort.input = Arc::new(project(items, exprs.collect())?);
+    sort.expr.extend(positions);
+    project(LogicalPlan::Sort(sort), own)
 }
 
 /// PostgreSQL sorts the values that it collects with `DISTINCT`. The aggregate is typed.
@@ -58,8 +121,8 @@ fn open_order(call: &mut Expr) -> Option<&mut Vec<SortExpr>> {
     let picks = |name: &str| matches!(name, "first_value" | "last_value" | "nth_value");
     let order = match call {
         Expr::AggregateFunction(call) => {
-            let reads_rows =
-                call.params.args.iter().any(|it| it.any_column_refs() && !it.is_volatile());
+            let is_of_row = |it: &Expr| it.any_column_refs() || contains(it, is_subquery);
+            let reads_rows = call.params.args.iter().any(|it| is_of_row(it) && !it.is_volatile());
             let name = call.func.name();
             let sees_order = (collects(name) || picks(name)) && reads_rows && !call.params.distinct;
             sees_order.then_some(&mut call.params.order_by)
@@ -80,12 +143,30 @@ fn open_order(call: &mut Expr) -> Option<&mut Vec<SortExpr>> {
     order.filter(|keys| keys.is_empty())
 }
 
-/// The plan, and the columns that its rows are sorted by. Unless it `may_grow`, those are only the
-/// leading keys that it shows already.
+#[derive(Clone, Copy)]
+struct Search {
+    /// If not, the keys are only the leading ones that the plan shows already.
+    may_grow: bool,
+    /// Whether an array, a series and `VALUES` need keys too. By themselves they come in order, but
+    /// in a correlated subquery they are joined to the outer rows.
+    numbers_rows: bool,
+}
+
+impl Search {
+    fn below(plan: &LogicalPlan) -> Self {
+        use TreeNodeRecursion::{Continue, Stop};
+        let search = plan
+            .apply_with_subqueries(|it| Ok(if mentions(it, is_outer) { Stop } else { Continue }));
+        Self { may_grow: true, numbers_rows: matches!(search, Ok(Stop)) }
+    }
+}
+
+/// The plan, and the columns that its rows are sorted by.
 #[recursive::recursive]
-fn with_keys(plan: LogicalPlan, may_grow: bool) -> Result<(LogicalPlan, Vec<SortExpr>)> {
+fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<SortExpr>)> {
     // The copies of such a query must stay equal.
-    let may_grow = may_grow && computed_once(&plan).is_none();
+    search.may_grow &= computed_once(&plan).is_none();
+    let (may_grow, numbers_rows) = (search.may_grow, search.may_grow && search.numbers_rows);
     match plan {
         LogicalPlan::Sort(mut sort) => {
             let (mut added, width) = (vec![], sort.input.schema().fields().len());
@@ -100,16 +181,16 @@ fn with_keys(plan: LogicalPlan, may_grow: bool) -> Result<(LogicalPlan, Vec<Sort
             Ok((LogicalPlan::Sort(sort), keys))
         }
         LogicalPlan::Filter(_) | LogicalPlan::Limit(_) | LogicalPlan::Window(_) => {
-            let (input, keys) = with_keys(plan.inputs()[0].clone(), may_grow)?;
+            let (input, keys) = with_keys(plan.inputs()[0].clone(), search)?;
             Ok((refresh(map_inputs(plan, |_| Ok(input.clone()))?)?, keys))
         }
         LogicalPlan::Subquery(mut lateral) => {
-            let (input, keys) = with_keys(take(lateral.subquery), may_grow)?;
+            let (input, keys) = with_keys(take(lateral.subquery), search)?;
             lateral.subquery = Arc::new(input);
             Ok((LogicalPlan::Subquery(lateral), keys))
         }
         LogicalPlan::SubqueryAlias(alias) => {
-            let (input, keys) = with_keys(take(alias.input), may_grow)?;
+            let (input, keys) = with_keys(take(alias.input), search)?;
             let own = columns(input.schema());
             let plan =
                 LogicalPlan::SubqueryAlias(SubqueryAlias::try_new(input.into(), alias.alias)?);
@@ -117,7 +198,7 @@ fn with_keys(plan: LogicalPlan, may_grow: bool) -> Result<(LogicalPlan, Vec<Sort
             Ok((plan, keys))
         }
         LogicalPlan::Projection(mut select) => {
-            let (input, keys) = with_keys(take(select.input), may_grow)?;
+            let (input, keys) = with_keys(take(select.input), search)?;
             let mut values: Vec<_> = select.expr.iter().cloned().map(Expr::unalias).collect();
             for key in keys.iter().filter(|_| may_grow) {
                 if !values.contains(&key.expr) {
@@ -129,8 +210,84 @@ fn with_keys(plan: LogicalPlan, may_grow: bool) -> Result<(LogicalPlan, Vec<Sort
             let keys = shown(keys, &values, &plan);
             Ok((plan, keys))
         }
+        LogicalPlan::Unnest(ref items) if may_grow => {
+            let (input, keys) = with_keys(take(items.input.clone()), search)?;
+            if keys.is_empty() && !(numbers_rows && has_one_row(&input)) {
+                return Ok((plan, vec![]));
+            }
+            let (plan, positions) =
+                with_positions(Unnest { input: input.into(), ..items.clone() })?;
+            Ok((plan, [keys, positions].concat()))
+        }
+        LogicalPlan::Values(node) if numbers_rows => {
+            let rows = node.values.into_iter().zip(0_i64..);
+            let plan = values(rows.map(|(row, at)| [row, vec![lit(at)]].concat()).collect())?;
+            Ok(by_last_column(plan, true))
+        }
+        LogicalPlan::Union(node)
+            if numbers_rows && node.inputs.iter().all(|it| has_one_row(it)) =>
+        {
+            Ok(by_last_column(with_branch_numbers(node)?, true))
+        }
+        LogicalPlan::TableScan(ref scan) if numbers_rows && let Some(step) = step_of(scan) => {
+            Ok(by_last_column(plan, step > 0))
+        }
         other => Ok((other, vec![])),
     }
+}
+
+fn by_last_column(plan: LogicalPlan, ascends: bool) -> (LogicalPlan, Vec<SortExpr>) {
+    let key = columns(plan.schema()).pop().map(|it| it.sort(ascends, false));
+    (plan, key.into_iter().collect())
+}
+
+/// Or none.
+#[recursive::recursive]
+fn has_one_row(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::EmptyRelation(_) => true,
+        LogicalPlan::Aggregate(node) => node.group_expr.is_empty(),
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => {
+            has_one_row(plan.inputs()[0])
+        }
+        _ => false,
+    }
+}
+
+/// Also yields each item's position in its list.
+fn with_positions(node: Unnest) -> Result<(LogicalPlan, Vec<SortExpr>)> {
+    let Unnest { input, mut exec_columns, mut options, .. } = node;
+    let (mut lists, mut keys) = (vec![], vec![]);
+    // The items of a list of lists have no one position.
+    let is_flat = options.recursions.iter().all(|it| it.depth == 1);
+    for list in exec_columns.clone().into_iter().filter(|_| is_flat) {
+        let name = key_name(input.schema().fields().len() + lists.len());
+        let length = try_cast(array_length(list.into()), DataType::Int64);
+        lists.push(named(gen_series(lit(1_i64), length, lit(1_i64)), &name));
+        keys.push(Expr::from(name.clone()).sort(true, false));
+        let (input_column, output_column) = (name.clone(), name.clone());
+        options.recursions.push(RecursionUnnestOption { input_column, output_column, depth: 1 });
+        exec_columns.push(name);
+    }
+    Ok((unnest_with_options(extend(take(input), lists)?, exec_columns, options)?, keys))
+}
+
+fn with_branch_numbers(node: Union) -> Result<LogicalPlan> {
+    let mut names = node.schema.columns();
+    let name = key_name(names.len());
+    let number = |(input, at): (_, i64)| extend(take(input), vec![named(lit(at), &name)]);
+    let inputs = node.inputs.into_iter().zip(0..).map(|it| number(it).map(Arc::new));
+    let inputs = inputs.collect::<Result<_>>()?;
+    names.push(name);
+    union(inputs, &names)
+}
+
+/// Of a series of integers.
+fn step_of(scan: &TableScan) -> Option<i64> {
+    let table = source_as_provider(&scan.source).ok()?;
+    let generator = table.downcast_ref::<GenerateSeriesTable>()?.as_generator(1).ok()?;
+    let generator = generator.read();
+    Some(*generator.as_any().downcast_ref::<GenericSeriesState<i64>>()?.step())
 }
 
 fn key_name(position: usize) -> Column {
