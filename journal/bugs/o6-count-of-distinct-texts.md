@@ -10,3 +10,6 @@ large as their texts, and are counted.
 
 **Tests.** `test_o6_many_small_groups_can_count_distinct_text` and
 `test_a11_many_small_groups_do_not_exhaust_a_worker`.
+
+**Second try.** Thirty calls on 150,000 small groups on 192 MiB. Counts of fifteen types held, and distinct lists did
+not ([o12](o12-distinct-lists-of-small-groups.md)).

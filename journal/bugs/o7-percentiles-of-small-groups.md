@@ -8,3 +8,6 @@
 size.
 
 **Tests.** `test_o7_many_small_groups_can_have_a_percentile`.
+
+**Second try.** Percentiles of intervals, texts and several fractions, `mode`, `median(DISTINCT …)` and the approximate
+ones passed on 150,000 groups on 192 MiB.

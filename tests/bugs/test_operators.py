@@ -221,6 +221,32 @@ def test_o8_a_window_whose_frame_does_not_slide_spills(small, call, greatest):
     assert of(call) == [(20_000, 6005, greatest)]
 
 
+@pytest.mark.parametrize(
+    "call", ["cardinality(array_agg(DISTINCT s))", "length(string_agg(DISTINCT s, '')) / 32"]
+)
+def test_o12_many_small_groups_can_list_their_distinct_values(small, call):
+    texts = "SELECT i, md5((i % 100000)::text) AS s FROM generate_series(1, 200000) g(i)"
+    rows = f"SELECT {call} AS n, avg(i) AS a FROM ({texts}) t GROUP BY i % 50000"
+    sql = f"SELECT count(*), min(n), max(n), min(a) > 0 FROM ({rows}) q"
+    assert outcome(small, sql) == [(50_000, 2, 2, True)]
+
+
+@pytest.mark.parametrize(
+    ("call", "greatest"),
+    [
+        ("lag(i, 18000) OVER (ORDER BY i)", 2000),
+        ("lead(-i, 18000) OVER (ORDER BY i)", -18_001),
+        ("nth_value(i, 18000) OVER (ORDER BY i ROWS UNBOUNDED PRECEDING)", 18_000),
+        ("count(*) OVER (ORDER BY i ROWS BETWEEN 18000 PRECEDING AND 18000 FOLLOWING)", 20_000),
+    ],
+)
+def test_o13_a_window_that_reaches_far_spills(small, call, greatest):
+    wide = "SELECT i, repeat('x', 6000) || i::text AS pad FROM generate_series(1, 20000) g(i)"
+    rows = f"SELECT pad, {call} AS w FROM ({wide}) t"
+    sql = f"SELECT count(*), max(length(pad)), max(w) FROM ({rows}) q"
+    assert outcome(small, sql) == [(20_000, 6005, greatest)]
+
+
 def test_o9_a_worker_that_has_run_much_of_its_code_can_still_sort(small):
     sql = "SELECT i FROM generate_series(1, 300000) g(i) ORDER BY repeat(md5(i::text), 10)"
     assert len(outcome(small, sql)) == 300_000

@@ -11,6 +11,7 @@ mod extremes;
 mod floats;
 mod integers;
 mod intervals;
+mod items;
 mod moments;
 mod numerics;
 mod percentile;
@@ -35,6 +36,7 @@ use self::extremes::Extreme;
 use self::floats::FloatSum;
 use self::integers::IntegerSum;
 use self::intervals::IntervalSum;
+pub use self::items::DISTINCT_ITEMS;
 use self::moments::{Moments, Statistic};
 use self::numerics::NumericSum;
 use self::texts::Texts;
@@ -111,7 +113,7 @@ pub fn of_exact_numbers(name: &str) -> Option<Arc<AggregateUDF>> {
 }
 
 pub fn all() -> impl Iterator<Item = Arc<AggregateUDF>> {
-    DEFINITIONS.iter().copied().map(define).chain(percentile::all())
+    DEFINITIONS.iter().copied().map(define).chain(percentile::all()).chain([DISTINCT_ITEMS.clone()])
 }
 
 /// Whether this is one of the aggregates that give the same bits in whatever order the rows come.

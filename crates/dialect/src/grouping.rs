@@ -6,19 +6,19 @@ use datafusion::logical_expr::{
     Aggregate, Expr, ExprFunctionExt, ExprSchemable, LogicalPlan, grouping_set, lit, when,
 };
 
-use crate::aggregates::{COUNT_TEXTS, MAX_FLOAT, MIN_FLOAT, SUM};
+use crate::aggregates::{COUNT_TEXTS, DISTINCT_ITEMS, MAX_FLOAT, MIN_FLOAT, SUM};
 use crate::algebra::{
     aggregate, columns, contains, extend, map_exprs, map_inputs, named, project, refresh, replace,
     take,
 };
 
 /// DataFusion's grouped `min` and `max` of floats lose infinities, and depend on where a NaN comes.
-/// Its `count(DISTINCT text)` takes memory that it does not report.
+/// Its `count(DISTINCT text)` and `array_agg(DISTINCT …)` take memory that they do not report.
 #[recursive::recursive]
 pub fn replace_stock_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
     let plan = map_inputs(plan, replace_stock_calls)?;
     let LogicalPlan::Aggregate(node) = &plan else { return Ok(plan) };
-    let schema = node.input.schema().clone();
+    let (schema, has_groups) = (node.input.schema().clone(), !node.group_expr.is_empty());
     map_exprs(plan, |mut expr| {
         let Expr::AggregateFunction(call) = &mut expr else { return Ok(expr) };
         let [value] = &call.params.args[..] else { return Ok(expr) };
@@ -27,6 +27,14 @@ pub fn replace_stock_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
             ("max", float) if float.is_floating() => MAX_FLOAT.clone(),
             ("count", text) if call.params.distinct && (text.is_string() || text.is_binary()) => {
                 COUNT_TEXTS.clone()
+            }
+            ("array_agg", _)
+                if has_groups
+                    && call.params.distinct
+                    && call.params.order_by.is_empty()
+                    && call.params.null_treatment.is_none() =>
+            {
+                DISTINCT_ITEMS.clone()
             }
             _ => return Ok(expr),
         };
