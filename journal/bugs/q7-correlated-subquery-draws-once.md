@@ -12,3 +12,6 @@ The volatile call stays above that join.
 **Cost.** Such a subquery does its work for each outer row, and the outer rows are kept for two readers. Not timed.
 
 **Second try.** `random()` in a `LATERAL` and in a scalar subquery was drawn for each outer row, also for equal ones.
+
+**Second try.** A row of `VALUES` or a branch of a union that does not itself read the outer row still drew once. It now
+draws for each.

@@ -77,7 +77,18 @@ const IDENTITY: &str = "identity";
 
 /// Whether a subquery calls a volatile function where it depends on the outer row.
 fn draws_for_each_row(inner: &LogicalPlan, outer: &DFSchema) -> bool {
-    any_node(inner, |node| mentions(node, Expr::is_volatile_node) && refers_to(node, outer))
+    let draws = |node: &LogicalPlan| match node {
+        LogicalPlan::Union(branches) => branches.inputs.iter().any(|it| selects_draws(it)),
+        _ => mentions(node, Expr::is_volatile_node),
+    };
+    any_node(inner, |node| draws(node) && refers_to(node, outer))
+}
+
+/// Whether a select list, or a row of `VALUES`, calls a volatile function.
+#[recursive::recursive]
+fn selects_draws(plan: &LogicalPlan) -> bool {
+    matches!(plan, LogicalPlan::Projection(select)
+        if select.expr.iter().any(Expr::is_volatile) || selects_draws(&select.input))
 }
 
 impl Unnester {
@@ -125,6 +136,12 @@ impl Unnester {
 
     #[recursive::recursive]
     fn node(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let plan = match plan {
+            LogicalPlan::Filter(node) => {
+                filter_before_lateral(take(node.input), split_conjunction_owned(node.predicate))?
+            }
+            other => other,
+        };
         let lateral = matches!(&plan, LogicalPlan::Join(join) if may_be_lateral(join, self.depth));
         let plan = match plan {
             LogicalPlan::Subquery(subquery) => return self.subquery(subquery),
@@ -310,6 +327,27 @@ impl Unnester {
         lifted.conditions.extend(condition);
         outer.join(kind, lifted.plan, lifted.conditions)?;
         Ok(outer.plan)
+    }
+}
+
+/// Tests the rows to the left of a `LATERAL` item before that meets them, as in
+/// `FROM t, jsonb_array_elements(j) WHERE jsonb_typeof(j) = 'array'`.
+fn filter_before_lateral(rows: LogicalPlan, conjuncts: Vec<Expr>) -> Result<LogicalPlan> {
+    let is_lateral = |node: &LogicalPlan| matches!(node, LogicalPlan::Subquery(_));
+    match rows {
+        LogicalPlan::Join(mut join)
+            if matches!(join.join_type, JoinType::Inner | JoinType::Left)
+                && [&join.left, &join.right].iter().any(|side| any_node(side, is_lateral)) =>
+        {
+            let (early, late) = conjuncts.into_iter().partition(|it: &Expr| {
+                it.any_column_refs()
+                    && reads_only(it, join.left.schema())
+                    && !contains(it, |part| is_subquery(part) || part.is_volatile_node())
+            });
+            join.left = filter(take(join.left), early).into();
+            Ok(filter(LogicalPlan::Join(join), late))
+        }
+        other => Ok(filter(other, conjuncts)),
     }
 }
 

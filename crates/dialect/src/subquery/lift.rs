@@ -18,7 +18,7 @@ use datafusion::logical_expr::{
     SortExpr, Union, Window, binary_expr, lit, when,
 };
 
-use super::{IDENTITY, Unnester, draws_for_each_row, reference_to, refers_to};
+use super::{IDENTITY, Unnester, draws_for_each_row, reference_to, refers_to, selects_draws};
 use crate::algebra::{
     aggregate, columns, contains, extend, filter, inline, join, map_exprs, map_inputs, mentions,
     named, number_rows, project, replace, take, union,
@@ -409,6 +409,16 @@ impl<'a> Lifter<'a> {
         Ok(self.bound(extend(join(left.plan, JoinType::Full, right.plan, on)?, either)?, domain))
     }
 
+    /// A branch of a correlated union draws for each outer row, also if only the others read that row.
+    #[recursive::recursive]
+    fn branch(&mut self, plan: LogicalPlan) -> Result<Lifted> {
+        if refers_to(&plan, self.outer.schema()) || !selects_draws(&plan) {
+            return self.lift(plan);
+        }
+        let input = self.branch(plan.inputs()[0].clone())?;
+        select(self.bind(input)?.0, plan.expressions())
+    }
+
     fn union(&mut self, node: Union) -> Result<Lifted> {
         let domain: Vec<Column> =
             self.references.iter().map(|_| self.unnester.name("outer")).collect();
@@ -416,7 +426,7 @@ impl<'a> Lifter<'a> {
         let mut inputs = vec![];
         for input in node.inputs {
             let own = columns(input.schema());
-            let lifted = self.lift(take(input))?;
+            let lifted = self.branch(take(input))?;
             let (bound, values) = self.bind(lifted)?;
             let exprs =
                 own.into_iter().chain(values).zip(&names).map(|(value, name)| named(value, name));
