@@ -9,3 +9,5 @@
 **Test.** `test_a14_…` in `tests/bugs/test_pivots.py`.
 
 **Cost.** None.
+
+**Second try.** Results named after their input beside `unnest` and series, under sorts, groups and `WITH`, held.

@@ -7,3 +7,6 @@
 **Fix.** Ours does: see o3.
 
 **Tests.** `test_q19_bit_xor_of_a_frame_of_nulls_is_null`.
+
+**Second try.** Sliding frames of only NULLs agreed with PostgreSQL for three widths of `bit_xor`, with `FILTER`, and
+for fifteen other calls.

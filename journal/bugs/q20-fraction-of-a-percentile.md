@@ -11,3 +11,6 @@ NULL, and one outside 0 to 1 is 22003.
 `test_q20_percentile_disc_refuses_a_fraction_beyond_one`.
 
 **Second try.** Fractions just beyond 0 and 1, NaN, quotients and arrays with a NULL were as in PostgreSQL. `percentile_cont` refuses a fraction that is a key of the group.
+
+**Second try.** Fractions that are negative, NaN or beyond 1, alone and in arrays, are 22003. Other forms of fractions
+were [q72](q72-fractions-of-percentiles.md).

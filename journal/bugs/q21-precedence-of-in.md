@@ -9,3 +9,6 @@
 **Test.** `test_q21_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** Some sixty mixes of `IN`, `BETWEEN`, patterns, `IS`, `ANY` and comparisons held. `@>` did not
+([q73](q73-small-valid-expressions.md)).

@@ -9,3 +9,6 @@
 **Test.** `test_q24_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** Fourteen templates around `SG` and a last point. They agree, but that PostgreSQL drops a sign that
+follows such a point under `FM`, and we print it.

@@ -9,3 +9,6 @@
 **Test.** `test_q25_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** Constants with a precision held. Casts to `interval(p)` and `time(p)` were refused ([q73](q73-small-
+valid-expressions.md)).

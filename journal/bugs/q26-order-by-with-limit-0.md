@@ -7,3 +7,6 @@
 **Fix.** That optimizer is no longer run: see q9.
 
 **Tests.** `test_q26_order_by_with_limit_0_does_not_crash`.
+
+**Second try.** Limits of 0 with an offset, as an expression, in a subquery, a union and `FETCH`, and on `pg_class`, all
+held.

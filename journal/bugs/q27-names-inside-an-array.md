@@ -9,3 +9,6 @@
 **Test.** `test_q27_…` in `tests/bugs/test_sql.py`. And `test_x16_…` in `test_security.py`.
 
 **Cost.** None.
+
+**Second try.** Outer columns and `WITH` queries in nested arrays, rows, subscripts, slices, `ANY` and `WITH ORDINALITY`
+held.

@@ -11,3 +11,6 @@
 **Test.** `test_q29_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** Lists that begin with a subquery, unions in brackets after `IN`, and `VALUES` of mixed text held. A
+union of two queries in brackets is still a syntax error as a value or after `ANY`.

@@ -6,6 +6,7 @@ mod arrays;
 mod bytes;
 mod casts;
 mod clock;
+mod coalesce;
 mod constraints;
 mod conversion;
 mod decimal;
@@ -72,8 +73,8 @@ pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
 pub use self::printing::{PRINT, is_printed, is_row, print};
 pub use self::regex::RESPELL_REGEX;
 pub use self::sorting::{
-    PERCENTILE_RANK, SORT_LIST, SORT_RECORDS, WITHOUT_REPEATS, check_fraction, direction,
-    directions,
+    INTERPOLATE, PERCENTILE_RANK, SORT_LIST, SORT_RECORDS, WITHOUT_REPEATS, check_fraction,
+    direction, directions,
 };
 pub use self::strings::OVERLAY;
 pub use self::text::quote_name;
@@ -93,7 +94,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         .chain(kinds::ALL)
         .chain(regex::ALL)
         .chain(strings::ALL)
-        .chain([&UNTYPED, &TO_CHARACTER]);
+        .chain([&COALESCE, &UNTYPED, &TO_CHARACTER]);
     let all = all.chain([&PROVISIONAL, &LISTS, &FIRST_BYTES, &WITH_SPACES, &TO_VARYING]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())

@@ -179,6 +179,7 @@ fn precedence(expr: &Expr) -> Option<u8> {
             ..
         } => 6,
         Expr::BinaryOp { op: StringConcat | BitwiseAnd | BitwiseOr, .. } => 7,
+        Expr::BinaryOp { op: AtArrow | ArrowAt | PGOverlap, .. } => 7,
         Expr::BinaryOp { op: PGBitwiseShiftLeft | PGBitwiseShiftRight, .. } => 7,
         Expr::BinaryOp { op: Plus | Minus, .. } => 8,
         Expr::BinaryOp { op: Multiply | Divide | Modulo, .. } => 9,

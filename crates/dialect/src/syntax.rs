@@ -63,7 +63,7 @@ impl VisitorMut for Rewriter {
     }
 
     fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
-        tables::as_unnest(table);
+        tables::as_unnest(table, self.series);
         ControlFlow::Continue(())
     }
 

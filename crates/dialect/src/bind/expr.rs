@@ -204,6 +204,8 @@ impl Parts<'_, '_> {
                 }
                 return self.path(&names, rest.collect());
             }
+            // The planner makes a struct of `(a, b)` only if `a` is a name or a constant.
+            Sql::Tuple(fields) => return Ok(crate::syntax::call("struct", fields)),
             Sql::Subquery(query) => Expr::ScalarSubquery(binder.column_subquery(*query)?),
             Sql::Exists { subquery, negated } => {
                 Expr::Exists(Exists::new(binder.subquery(*subquery)?, negated))

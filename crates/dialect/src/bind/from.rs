@@ -176,6 +176,12 @@ impl Binder<'_> {
     }
 
     fn table(&mut self, mut table: TableFactor, before: &[&Scope]) -> Result<Relation> {
+        let is_function = matches!(
+            table,
+            TableFactor::UNNEST { .. }
+                | TableFactor::Function { .. }
+                | TableFactor::Table { args: Some(_), .. }
+        );
         let (plan, alias) = match table {
             TableFactor::NestedJoin { table_with_joins, alias: None } => {
                 return self.joined(*table_with_joins, before);
@@ -216,7 +222,11 @@ impl Binder<'_> {
                 (format!("unnamed_{}", earlier + 1), plan)
             }
         };
-        self.called(TableReference::bare(name), plan)
+        let mut table = self.called(TableReference::bare(&*name), plan)?;
+        if let ([only], true) = (&table.scope.columns[..], is_function) {
+            table.scope.functions.push(Entry { name, ..only.clone() });
+        }
+        Ok(table)
     }
 
     /// A table of the catalog, a `WITH` query or a table function, without its alias.

@@ -145,7 +145,7 @@ impl Output {
     }
 
     /// A key cannot have an alias inside grouping sets. So one whose name is taken, as that of a cast
-    /// is by its operand, is computed beforehand. Returns the names of all.
+    /// is by its operand, is computed beforehand. So is a subquery, or each set would have its own. Returns the names of all.
     fn name_keys(&mut self) -> Result<Names> {
         let mut keys: Vec<Expr> = vec![];
         for key in self.group_by.iter().flat_map(keys_in) {
@@ -155,8 +155,13 @@ impl Output {
         }
         let mut names = Names::of(keys.iter().filter_map(Expr::try_as_col));
         let (mut clashing, mut computed) = (vec![], vec![]);
+        let has_sets = self.group_by.iter().any(|key| matches!(key, Expr::GroupingSet(_)));
         for key in keys.into_iter().filter(|key| key.try_as_col().is_none()) {
-            if let Expr::Alias(alias) = names.give(&key) {
+            let mut named = names.give(&key);
+            if has_sets && contains(&key, is_subquery) {
+                named = key.clone().alias(numbered("__group", names.0.len()));
+            }
+            if let Expr::Alias(alias) = named {
                 computed.push((key, Column::from_name(&alias.name)));
                 clashing.push(Expr::Alias(alias));
             }

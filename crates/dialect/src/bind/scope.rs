@@ -23,6 +23,8 @@ pub struct Scope {
     pub columns: Vec<Entry>,
     /// The columns of each table, under the name that the query has for it.
     pub tables: Vec<(TableReference, Vec<Entry>)>,
+    /// The one column of each function in `FROM`, under the function's alias.
+    pub functions: Vec<Entry>,
     /// The select list, in the clauses that can name its items.
     pub aliases: Vec<(String, Expr)>,
     /// Of the rows that its expressions read.
@@ -41,8 +43,8 @@ pub struct Entry {
 
 impl Default for Scope {
     fn default() -> Self {
-        let (columns, tables, aliases, inner_aggregates) = Default::default();
-        Self { columns, tables, aliases, inner_aggregates, schema: Arc::new(DFSchema::empty()) }
+        let (columns, tables, functions, aliases, inner_aggregates) = Default::default();
+        Self { columns, tables, functions, aliases, inner_aggregates, schema: Arc::new(DFSchema::empty()) }
     }
 }
 
@@ -65,6 +67,7 @@ impl Scope {
     pub fn extend(&mut self, other: Self) {
         self.columns.extend(other.columns);
         self.tables.extend(other.tables);
+        self.functions.extend(other.functions);
     }
 
     /// `None` if it has no such table.
@@ -134,8 +137,8 @@ impl Binder<'_> {
 
     /// What a dotted name begins with, and the names after that, which are fields of a struct.
     ///
-    /// A table's column comes first, then a column by its bare name, and only then an item of a
-    /// select list. Each is looked for from the innermost query outwards.
+    /// A table's column comes first, then a column by its bare name, then a function by its alias, and
+    /// only then an item of a select list. Each is looked for from the innermost query outwards.
     pub(super) fn resolve<'n>(&mut self, names: &'n [Ident]) -> Result<(Expr, &'n [Ident])> {
         let path: Vec<String> = names.iter().map(folded).collect();
         for length in (1..names.len()).rev() {
@@ -152,6 +155,11 @@ impl Binder<'_> {
             let entry = self.scopes[at].column(&names[0])?;
             if let Some(entry) = entry.filter(|it| fits(it.field.data_type())).cloned() {
                 return Ok((self.refer(at, entry, names), &names[1..]));
+            }
+        }
+        for at in (0..self.scopes.len()).rev().filter(|_| names.len() == 1) {
+            if let Some(entry) = only(&self.scopes[at].functions, &names[0])?.cloned() {
+                return Ok((self.refer(at, entry, names), &[]));
             }
         }
         for at in (0..self.scopes.len()).rev() {

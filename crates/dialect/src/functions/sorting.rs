@@ -18,7 +18,8 @@ use super::order::{check_comparable, for_sorting};
 use super::{Function, as_given, define};
 use crate::error::raise;
 
-pub const ALL: [&Function; 4] = [&WITHOUT_REPEATS, &PERCENTILE_RANK, &SORT_LIST, &SORT_RECORDS];
+pub const ALL: [&Function; 5] =
+    [&INTERPOLATE, &WITHOUT_REPEATS, &PERCENTILE_RANK, &SORT_LIST, &SORT_RECORDS];
 
 const DESCENDING: u8 = 1;
 const NULLS_FIRST: u8 = 2;
@@ -106,6 +107,36 @@ pub static PERCENTILE_RANK: Function = LazyLock::new(|| {
                     .map(|(it, count)| ((it * count as f64).ceil() as i64).max(1)))
             };
             Ok(Arc::new(fractions.iter().zip(counts).map(rank).collect::<Result<Int64Array>>()?))
+        },
+    )
+});
+
+/// `interpolate(sorted, fraction)` is `percentile_cont`, for a fraction that differs by group.
+pub static INTERPOLATE: Function = LazyLock::new(|| {
+    let takes = |types: &[DataType]| match types {
+        [DataType::List(item), _] if item.data_type().is_numeric() => {
+            Some(vec![DataType::new_list(DataType::Float64, true), DataType::Float64])
+        }
+        _ => None,
+    };
+    define(
+        "interpolate",
+        takes,
+        |_| Ok(DataType::Float64),
+        |args, _| {
+            let between = |values: ArrayRef, fraction: f64| {
+                let values = values.as_primitive::<Float64Type>().values();
+                let position = fraction * values.len().checked_sub(1)? as f64;
+                let [low, high] = [position.floor(), position.ceil()].map(|at| values[at as usize]);
+                let value = if low == high { low } else { low + (high - low) * position.fract() };
+                Some(if value.is_nan() { f64::NAN } else { value })
+            };
+            let groups = args[0].as_list::<i32>().iter().zip(args[1].as_primitive::<Float64Type>());
+            let results = groups.map(|(values, fraction)| {
+                let fraction = fraction.map(check_fraction).transpose()?;
+                Ok(values.zip(fraction).and_then(|(values, fraction)| between(values, fraction)))
+            });
+            Ok(Arc::new(results.collect::<Result<Float64Array>>()?))
         },
     )
 });

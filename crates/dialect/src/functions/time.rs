@@ -30,6 +30,7 @@ pub use self::order::{
     INTERVAL_SPAN, LONGEST, SHORTEST, comparable, holds_interval,
 };
 use self::overloads::OVERLOADS;
+pub use self::overloads::round_micros;
 use super::{Function, as_given, define};
 use crate::error::raise;
 use crate::session::UTC;

@@ -176,6 +176,11 @@ fn respell_end(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
             tokens[count - 2].token =
                 Token::Word(Word { keyword: Keyword::NoKeyword, ..name.clone() });
         }
+        // After a dot every word is a name, as in `q.user`.
+        [.., Token::Period, Token::Word(name)] => {
+            tokens[count - 1].token =
+                Token::Word(Word { keyword: Keyword::NoKeyword, ..name.clone() });
+        }
         // The parser would drop this precision.
         [Token::LParen, Token::Number(..), Token::RParen, Token::SingleQuotedString(_)]
             if is(back(5), "interval") =>

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, ArrayElemTypeDef, BinaryOperator, CastKind, CharacterLength, DataType,
     ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
-    FunctionArgumentList, FunctionArguments, Ident, ObjectName, TypedString, UnaryOperator, Value,
+    FunctionArgumentList, FunctionArguments, Ident, IntervalFields, ObjectName, TimezoneInfo, TypedString, UnaryOperator, Value,
     visit_expressions, visit_expressions_mut,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
@@ -13,7 +13,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
 use crate::functions::{
-    FIRST_BYTES, Kind, LISTS, OF_KIND, PERCENTILE_RANK, PROVISIONAL, SORT_LIST, TO_CHARACTER,
+    FIRST_BYTES, INTERPOLATE, Kind, LISTS, OF_KIND, PERCENTILE_RANK, PROVISIONAL, SORT_LIST, TO_CHARACTER,
     TO_NUMERIC, TO_VARYING, UNTYPED,
 };
 use crate::names::folded;
@@ -42,7 +42,6 @@ const COUNTS: &[&str] =
 /// Respells one node, whose operands are done.
 pub fn respell(expr: &mut Expr) -> Result<()> {
     rows::without_keyword(expr);
-    rows::with_keyword(expr);
     super::arrays::close_slices(expr)?;
     leave_untyped(expr);
     widen_positions(expr);
@@ -84,6 +83,7 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
             data_type:
                 data_type @ (DataType::Numeric(_)
                 | DataType::Decimal(_)
+                | DataType::Time(Some(_), _)
                 | DataType::Char(Some(_))
                 | DataType::Character(Some(_))
                 | DataType::Varchar(Some(_))
@@ -273,6 +273,12 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
             }
             _ => cut_short(TO_CHARACTER.name(), value, 1),
         },
+        DataType::Time(Some(decimals), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
+            super::time::rounded(value, DataType::Time(None, TimezoneInfo::None), decimals)
+        }
+        DataType::Interval { fields: None | Some(IntervalFields::Second), precision: Some(it) } => {
+            super::time::rounded(value, DataType::Interval { fields: None, precision: None }, it)
+        }
         DataType::Custom(name, length)
             if length.is_empty() && name.to_string().eq_ignore_ascii_case("bpchar") =>
         {
@@ -385,6 +391,12 @@ fn function_call(mut function: Function) -> Result<Expr> {
             discrete_percentile(take(fraction), &function)
         }
         ("to_number", _) => call(PROVISIONAL.name(), vec![Expr::Function(function)]),
+        ("percentile_cont", [fraction])
+            if function.within_group.len() == 1 && reads_column(fraction) =>
+        {
+            let fraction = cast(take(fraction), DataType::DoublePrecision);
+            call(INTERPOLATE.name(), vec![sorted_group(&function), fraction])
+        }
         ("mode", []) if function.within_group.len() == 1 => {
             call("most_frequent", vec![sorted_group(&function)])
         }
@@ -408,7 +420,7 @@ fn sorted_group(written: &Function) -> Expr {
 }
 
 /// An aggregate of the values of `WITHIN GROUP` that are not NULL.
-fn over_known(aggregate: &str, written: &Function) -> Expr {
+pub fn over_known(aggregate: &str, written: &Function) -> Expr {
     let value = &written.within_group[0].expr;
     let known = Expr::IsNotNull(Box::new(value.clone()));
     let filter = written

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::exprs::{binary, call, cast, unnamed};
+use super::exprs::{binary, call, cast, over_known, unnamed};
 use crate::functions::read_items;
 use crate::names::folded;
 use crate::parse::take;
@@ -182,20 +182,32 @@ fn function_call(function: &mut Function) -> Result<Option<Expr>> {
     }
 }
 
-/// A percentile of several fractions is a list of percentiles.
+/// A percentile of several fractions is a list of percentiles, unless there are no values.
 fn each_fraction(function: &Function) -> Result<Option<Expr>> {
     fn fraction(function: &mut Function) -> Option<&mut Expr> {
         let FunctionArguments::List(list) = &mut function.args else { return None };
         unnamed(list.args.first_mut()?)
     }
     let mut one = function.clone();
-    let Some(Expr::Array(fractions)) = fraction(&mut one).map(take) else { return Ok(None) };
+    let Some(mut written) = fraction(&mut one).map(take) else { return Ok(None) };
+    if let Expr::Cast { expr, data_type: DataType::Array(_), .. } = &mut written {
+        written = take(expr);
+        read_array(&mut written)?;
+    }
+    let (Expr::Array(fractions), [_]) = (written, &function.within_group[..]) else {
+        return Ok(None);
+    };
     let each = fractions.elem.into_iter().map(|own| {
         let mut one = one.clone();
+        let own = match own {
+            Expr::Array(_) => own,
+            number => cast(number, DataType::DoublePrecision),
+        };
         fraction(&mut one).into_iter().for_each(|place| *place = own.clone());
         Expr::Function(one)
     });
-    Ok(Some(call("make_array", each.collect())))
+    let parts = [over_known("count", function), call("make_array", each.collect())];
+    fill("CASE WHEN $1 > 0 THEN $2 END", &parts).map(Some)
 }
 
 /// An operator of JSON, or `^@`, has been spelled as a name between two `||`.

@@ -105,15 +105,6 @@ pub fn field_by_field(test: Expr) -> Result<Expr> {
     }
 }
 
-/// The planner makes a struct of `(a, b)` only if `a` is a name or a constant.
-pub fn with_keyword(test: &mut Expr) {
-    if let Expr::IsNull(row) | Expr::IsNotNull(row) = test
-        && let Expr::Tuple(fields) = row.as_mut()
-    {
-        **row = call("struct", std::mem::take(fields));
-    }
-}
-
 pub fn row_in_list(row: &Expr, list: Vec<Expr>, negated: bool) -> Result<Expr> {
     let equals = |item| match (row, item) {
         (Expr::Tuple(row), Expr::Tuple(item)) => {

@@ -8,7 +8,7 @@ use datafusion::logical_expr::planner::RelationPlannerContext;
 use datafusion::logical_expr::{self, LogicalPlan, LogicalPlanBuilder, try_cast};
 use datafusion::sql::sqlparser::ast::{
     self, Expr, FunctionArg, Interval, ObjectName, Query, SetExpr, TableAlias, TableAliasColumnDef,
-    TableFactor, Value, Visit, visit_expressions,
+    TableFactor, TableFunctionArgs, Value, Visit, visit_expressions,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -41,7 +41,7 @@ fn empty_if_null(args: &mut [FunctionArg]) {
 }
 
 /// Only `UNNEST` can read the tables to its left, and it cannot number its rows.
-pub fn as_unnest(table: &mut TableFactor) {
+pub fn as_unnest(table: &mut TableFactor, series: SeriesColumn) {
     let list = |name: &ObjectName, args: &mut [FunctionArg], numbered: bool| {
         if let (Some(SERIES), [_, _, step]) = (last_part(name).as_deref(), &mut *args) {
             unnamed(step).into_iter().for_each(read_step);
@@ -69,8 +69,17 @@ pub fn as_unnest(table: &mut TableFactor) {
         _ => return number_items(table),
     };
     if let Some(array_exprs) = list(name, args, numbered) {
+        let function = last_part(name).filter(|it| it != "unnest");
+        let is_of_json = function.as_ref().is_some_and(|it| it.contains("_array_elements"));
+        let mut alias = alias.take().or(function.map(called));
+        if let Some(alias) = alias.as_mut().filter(|it| it.columns.is_empty())
+            && is_of_json
+            && series == SeriesColumn::Alias
+        {
+            alias.columns.push(TableAliasColumnDef::from_name("value"));
+        }
         *table = TableFactor::UNNEST {
-            alias: alias.take().or(last_part(name).filter(|it| it != "unnest").map(called)),
+            alias,
             array_exprs,
             with_offset: false,
             with_offset_alias: None,
@@ -132,12 +141,16 @@ pub fn integer_series(
     table: &TableFactor,
     context: &mut dyn RelationPlannerContext,
 ) -> datafusion::common::Result<Option<LogicalPlan>> {
-    let TableFactor::Table { name, args: Some(args), .. } = table else { return Ok(None) };
+    let (TableFactor::Table { name, args: Some(TableFunctionArgs { args, .. }), .. }
+    | TableFactor::Function { name, args, .. }) = table
+    else {
+        return Ok(None);
+    };
     if last_part(name).as_deref() != Some(SERIES) {
         return Ok(None);
     }
     let (mut bounds, mut types) = (vec![], vec![]);
-    for mut arg in args.args.clone() {
+    for mut arg in args.clone() {
         let Some(bound) = unnamed(&mut arg) else { return Ok(None) };
         let bound = context.sql_to_expr(take(bound), &DFSchema::empty())?;
         let Ok(data_type) = type_of_constant(bound.clone()) else { return Ok(None) };
@@ -168,12 +181,12 @@ pub fn read_step(step: &mut Expr) {
     }
 }
 
-/// What the column of a series is called, where its alias lists none.
+/// What the column of a function is called, where its alias lists none.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SeriesColumn {
-    /// As in PostgreSQL.
+    /// As in PostgreSQL: by the alias, or `value` for the elements of JSON.
     Alias,
-    /// `value`, as in DataFusion. It is for the statements that have no meaning otherwise.
+    /// The other way round, as it once was. It is for the statements that have no meaning otherwise.
     Value,
 }
 

@@ -9,7 +9,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use super::exprs::{call, cast};
 use super::macros::fill;
 use crate::functions::Kind;
-use crate::functions::time::PERIOD_END;
+use crate::functions::time::{PERIOD_END, round_micros};
 use crate::names::folded;
 use crate::parse::take;
 
@@ -68,14 +68,19 @@ pub fn interval(mut written: ast::Interval) -> Result<Expr> {
         }
         _ => read_interval(&constant, first.map(|first| (first, last.unwrap_or(first))))?,
     };
-    let unit = 10_i64.pow(6 - decimals.map_or(6, |it| it.min(6) as u32));
-    let micros = micros.saturating_add(micros.signum() * (unit / 2)) / unit * unit;
+    let micros = round_micros(micros, decimals.unwrap_or(6));
     let words = text(format!("{months} months {days} days {micros} microseconds"));
     if micros.unsigned_abs() > 1 << 52 {
         return Ok(cast(words, DataType::Interval { fields: None, precision: None }));
     }
     let value = Box::new(words);
     Ok(Expr::Interval(ast::Interval { value, leading_field: None, last_field: None, ..written }))
+}
+
+/// A cast to a `time` or an interval with so many decimals of a second.
+pub fn rounded(value: Expr, data_type: DataType, decimals: u64) -> Expr {
+    let decimals = Expr::value(Value::Number(decimals.min(6).to_string(), false));
+    call("time_round", vec![cast(value, data_type), decimals])
 }
 
 /// `None` if the call is not of time, or needs no other spelling.

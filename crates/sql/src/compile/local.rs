@@ -13,7 +13,7 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::Session;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchemaRef, Result, internal_err};
+use datafusion::common::{DFSchema, DFSchemaRef, Result, internal_err};
 use datafusion::execution::{
     SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext,
 };
@@ -164,6 +164,14 @@ fn isolate(node: LogicalPlan) -> Result<LogicalPlan> {
                 window.window_expr.iter().map(|call| call.clone().unalias().transform_up(renamed));
             let calls = calls.map_ok(|call| call.data).collect::<Result<_>>()?;
             (Arc::unwrap_or_clone(window.input), calls)
+        }
+        // A step may not be more nullable than this says, and our windows make every column so.
+        LogicalPlan::RecursiveQuery(mut recursion) => {
+            let fields = schema.iter().map(|(table, field)| {
+                (table.cloned(), Arc::new(Field::clone(field).with_nullable(true)))
+            });
+            recursion.schema = DFSchema::new_with_metadata(fields.collect(), [].into())?.into();
+            (LogicalPlan::RecursiveQuery(recursion), Vec::new())
         }
         other => (other, Vec::new()),
     };

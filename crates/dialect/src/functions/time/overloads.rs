@@ -56,6 +56,8 @@ pub const OVERLOADS: &[Overload] = &[
     of("time_multiply", &[Float, Span], Span, |call| scale(call, Interval::times)),
     of("time_divide", &[Span, Float], Span, |call| scale(call, Interval::divided_by)),
     of("time_negate", &[Span], Span, |call| change(call, Interval::negated)),
+    of("time_round", &[Span, Int], Span, round),
+    of("time_round", &[Time, Int], Time, round),
     of("justify_hours", &[Span], Span, |call| change(call, Interval::justify_hours)),
     of("justify_days", &[Span], Span, |call| change(call, Interval::justify_days)),
     of("justify_interval", &[Span], Span, |call| change(call, Interval::justify)),
@@ -112,6 +114,24 @@ fn signed<const SIGN: i64>(span: Interval) -> Checked<Interval> {
 fn add_spans<const SIGN: i64>(call: &Call) -> Result<ArrayRef> {
     let (left, right) = (call.span(0), call.span(1));
     call.spans(|row| left(row).plus(signed::<SIGN>(right(row))?))
+}
+
+/// To so many decimals of a second.
+fn round(call: &Call) -> Result<ArrayRef> {
+    let decimals = call.whole(1);
+    let rounded = |micros, row| round_micros(micros, decimals(row).unsigned_abs());
+    if call.kinds[0] == Time {
+        let time = call.whole(0);
+        return call.times(|row| Ok(rounded(time(row), row)));
+    }
+    let span = call.span(0);
+    call.spans(|row| Ok(Interval { micros: rounded(span(row).micros, row), ..span(row) }))
+}
+
+/// Halves go away from zero.
+pub fn round_micros(micros: i64, decimals: u64) -> i64 {
+    let unit = 10_i64.pow(6 - decimals.min(6) as u32);
+    micros.saturating_add(micros.signum() * (unit / 2)) / unit * unit
 }
 
 fn add_days<const SIGN: i64>(call: &Call) -> Result<ArrayRef> {

@@ -1,0 +1,137 @@
+"""Whole statements that differed from PostgreSQL 15, found beside the bugs of `test_sql.py`."""
+
+import pytest
+
+from tests.bugs.test_sql import agree, cases, ours, referee, servers
+
+__all__ = ["agree", "ours", "referee", "servers"]
+
+LISTS = """(SELECT i, ARRAY[i % 7, i % 5, i % 11, i % 3, i % 13] AS r
+    FROM generate_series(1, 20000) i) lists"""
+SORTED = "(SELECT * FROM t ORDER BY id DESC) z"
+
+
+@cases(
+    values="SELECT count(DISTINCT x) FROM t, LATERAL (VALUES (random() + 0 * id), (random())) z(x)",
+    union="""SELECT count(DISTINCT x) FROM t,
+        LATERAL (SELECT random() AS x WHERE c = 2 UNION ALL SELECT random()) z""",
+)
+def test_q7_every_branch_of_a_correlated_union_draws_for_each_row(agree, sql):
+    agree(sql)
+
+
+@cases(
+    first=f"SELECT count(*) FROM {LISTS} WHERE r[1] <> (SELECT x FROM unnest(r) x LIMIT 1)",
+    third=f"""SELECT count(*) FROM {LISTS}
+        WHERE r[3] <> (SELECT x FROM unnest(r) x OFFSET 2 LIMIT 1)""",
+    numbered=f"""SELECT count(*) FROM {LISTS},
+        LATERAL (SELECT x, row_number() OVER () AS n FROM unnest(r) x) z WHERE r[n] <> x""",
+    ties=f"SELECT i, unnest(r), unnest(r[2:3]) FROM {LISTS} ORDER BY i DESC LIMIT 70",
+    values="SELECT ARRAY(VALUES (b), (a), (c), (0)) FROM t ORDER BY id",
+    union="SELECT ARRAY(SELECT b UNION ALL SELECT a UNION ALL SELECT 0) FROM t ORDER BY id",
+    constants="SELECT (SELECT a + x FROM (VALUES (3), (1), (2)) v (x) LIMIT 1) FROM t ORDER BY id",
+    series="SELECT ARRAY(SELECT a + g FROM generate_series(3, 1, -1) g) FROM t ORDER BY id",
+)
+def test_q63_the_items_of_an_array_or_of_values_keep_their_order(agree, sql):
+    agree(sql)
+
+
+@cases(
+    item=f"SELECT id, (SELECT max(b) FROM u WHERE u.id = z.id) FROM {SORTED} LIMIT 2",
+    condition=f"SELECT id FROM {SORTED} WHERE id IN (SELECT id FROM u) LIMIT 2",
+    window=f"SELECT id, count(*) OVER () FROM {SORTED} LIMIT 2",
+    unnest=f"SELECT id, unnest(ARRAY[2, 1]) FROM {SORTED} LIMIT 3",
+    result=f"SELECT id, EXISTS (SELECT FROM u WHERE u.id = z.id) FROM {SORTED}",
+    argument=f"SELECT array_agg((SELECT max(b) FROM u WHERE u.id = z.id)) FROM {SORTED}",
+    items=f"SELECT array_agg(x) FROM (SELECT unnest(ARRAY[id, -id]) AS x FROM {SORTED}) y",
+)
+def test_q64_a_sorted_subquery_keeps_its_order_past_subqueries_and_unnest(agree, sql):
+    agree(sql)
+
+
+@cases(
+    months="ts RANGE BETWEEN '400 days' PRECEDING AND '1 month' PRECEDING",
+    hours="ts RANGE BETWEEN '30 hours' PRECEDING AND '1 day' PRECEDING",
+    following="ts RANGE BETWEEN '1 month' FOLLOWING AND '400 days' FOLLOWING",
+    nulls="a RANGE BETWEEN 1 PRECEDING AND 3 PRECEDING",
+    descending="a DESC RANGE BETWEEN 3 FOLLOWING AND 1 FOLLOWING",
+)
+def test_q65_only_the_keys_tell_whether_a_range_is_empty(agree, sql):
+    agree(f"""SELECT count(*) OVER w, sum(b) FILTER (WHERE o) OVER w, max(id) OVER w
+        FROM t WINDOW w AS (ORDER BY {sql}) ORDER BY id""")
+
+
+@pytest.mark.parametrize("sets", ["1, ROLLUP (2)", "CUBE (1, 2)", "GROUPING SETS ((1, 2), 1)"])
+def test_q66_a_subquery_can_be_a_key_of_several_grouping_sets(agree, sets):
+    agree(f"""SELECT c + (SELECT max(a) FROM u WHERE u.a < t.id), a IN (SELECT a FROM u), count(*)
+        FROM t GROUP BY {sets} ORDER BY 1, 2, 3""")
+
+
+def test_q67_a_lateral_series_of_integers_is_of_integers(agree):
+    agree("SELECT sum(g) / 4 FROM t, LATERAL generate_series(1, 2) g")
+
+
+@pytest.mark.parametrize("name", ["user", "current_date", "localtime", "current_user", "true"])
+def test_q68_a_word_after_a_dot_is_a_name(agree, name):
+    agree(f'SELECT z.{name} FROM (SELECT id AS "{name}" FROM t) z WHERE z.{name} > 4 ORDER BY 1')
+
+
+def test_q69_a_recursion_of_no_table_can_have_a_window(agree):
+    agree("""WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL
+        SELECT k FROM (SELECT k, min(k) OVER () AS m FROM (VALUES (1), (2), (3)) v (k), r
+            WHERE k > n) z WHERE k = m)
+        SELECT * FROM r ORDER BY 1""")
+
+
+@cases(
+    json="""SELECT x
+        FROM (SELECT CASE WHEN id = 1 THEN '[1, 2]' ELSE '{}' END::jsonb AS j FROM t) z,
+        jsonb_array_elements_text(j) x WHERE jsonb_typeof(j) = 'array' ORDER BY 1""",
+    series="SELECT x FROM u, generate_series(1, 10 / (7 - a)) x WHERE id < 3 ORDER BY 1",
+    chain="""SELECT x, y FROM u LEFT JOIN unnest(ARRAY[10 / (7 - a)]) x ON true
+        JOIN t ON t.id >= u.id - 1, unnest(ARRAY[10 / (t.a - 10)]) y
+        WHERE u.a <> 7 AND t.a <> 10 AND x > 1 ORDER BY 1, 2""",
+)
+def test_q70_a_lateral_item_meets_only_the_rows_that_pass_where(agree, sql):
+    agree(sql)
+
+
+@cases(
+    value="SELECT value, e.value, e, e ->> 0 FROM jsonb_array_elements('[[1]]') e",
+    no_alias="SELECT value FROM json_array_elements_text('[1, 2]') ORDER BY 1",
+    captured="""SELECT (SELECT sum(value::int) FROM jsonb_array_elements_text('[1, 2]'))
+        FROM (SELECT 100 AS value) z""",
+    listed="SELECT g, i FROM generate_series(1, 2) g (i) ORDER BY 1",
+)
+def test_q71_a_function_in_from_names_its_column_as_in_postgres(agree, sql):
+    agree(sql)
+
+
+@cases(
+    no_rows="""SELECT percentile_disc(ARRAY[0.25, 0.5]) WITHIN GROUP (ORDER BY a),
+        percentile_cont(ARRAY[0.25, 0.5]) WITHIN GROUP (ORDER BY a) FROM t WHERE false""",
+    cast="""SELECT percentile_disc('{0.25,0.9}'::float8[]) WITHIN GROUP (ORDER BY a),
+        percentile_cont(ARRAY[0.25, NULL]::float8[]) WITHIN GROUP (ORDER BY a) FROM t""",
+    by_group="""SELECT p, percentile_cont(p) WITHIN GROUP (ORDER BY n DESC)
+        FROM t, unnest(ARRAY[0.125, 0.5, 1, NULL]) p GROUP BY p ORDER BY p""",
+    outer="""SELECT (SELECT percentile_cont(p) WITHIN GROUP (ORDER BY a) FROM t)
+        FROM (VALUES (0.125), (0.875)) v (p) ORDER BY p""",
+)
+def test_q72_a_percentile_takes_any_fractions(agree, sql):
+    agree(sql)
+
+
+@cases(
+    row="SELECT count(DISTINCT (a + 1, c)) FROM t",
+    contains="SELECT o = ARRAY[a, 1] @> ARRAY[2] FROM t ORDER BY id",
+    uuid="""SELECT coalesce(x, '00000000-0000-0000-0000-000000000001'), coalesce(x, NULL)
+        FROM (SELECT md5(a::text)::uuid AS x, id FROM t) z ORDER BY id""",
+    bytes="SELECT coalesce(NULL, a::text::bytea, 'b') FROM t ORDER BY id",
+    interval="SELECT (a * interval '-0.25 s')::interval(1), '1.5'::interval(0) FROM t ORDER BY id",
+    time="""SELECT (ts + a * interval '0.25 s')::time(0), time(1) '00:00:01.26',
+        '23:59:59.6'::time(0)::text FROM t ORDER BY id""",
+    nulls="""SELECT CASE WHEN id > 1 THEN ARRAY[x, x] END
+        FROM (SELECT id, NULL AS x FROM t LIMIT 9) z ORDER BY id""",
+)
+def test_q73_small_valid_expressions_are_answered(agree, sql):
+    agree(sql)
