@@ -22,6 +22,7 @@ def test_random_queries(tmp_path, first_seed):
 def test_random_queries_with_volatile_parts(tmp_path):
     tally = play(tmp_path, range(FIRST_VOLATILE_SEED, FIRST_VOLATILE_SEED + 2 * ROUNDS, 2))
     assert not tally.failures, "\n".join(tally.failures[:3])
+    assert not tally.disputed, tally
 
 
 def test_random_conditions(tmp_path):
@@ -30,7 +31,7 @@ def test_random_conditions(tmp_path):
     assert answered > 1400
 
 
-@pytest.mark.parametrize("first", [1, 201])
+@pytest.mark.parametrize("first", [1, 201, statements.FIRST_WIDE_SEED + 200])
 def test_whole_statements_agree_with_postgres(tmp_path, first):
     found = statements.fuzz(tmp_path, range(first, first + 200))
     assert not [shown for verdict, shown in found if verdict not in ("same", "invalid")]
