@@ -2,9 +2,10 @@
 
 import pytest
 
-from tests.bugs.test_sql import agree, cases, ours, referee, servers
+from tests.bugs import known_issue
+from tests.bugs.test_sql import agree, both_refuse, cases, ours, referee, servers
 
-__all__ = ["agree", "ours", "referee", "servers"]
+__all__ = ["agree", "both_refuse", "ours", "referee", "servers"]
 
 LISTS = """(SELECT i, ARRAY[i % 7, i % 5, i % 11, i % 3, i % 13] AS r
     FROM generate_series(1, 20000) i) lists"""
@@ -61,6 +62,11 @@ def test_q65_only_the_keys_tell_whether_a_range_is_empty(agree, sql):
         FROM t WINDOW w AS (ORDER BY {sql}) ORDER BY id""")
 
 
+@pytest.mark.parametrize("bounds", ["1 FOLLOWING", "BETWEEN CURRENT ROW AND 1 PRECEDING"])
+def test_q65_bounds_of_the_wrong_kinds_are_still_an_error(both_refuse, bounds):
+    both_refuse(f"SELECT count(*) OVER (ORDER BY id ROWS {bounds}) FROM t")
+
+
 @pytest.mark.parametrize("sets", ["1, ROLLUP (2)", "CUBE (1, 2)", "GROUPING SETS ((1, 2), 1)"])
 def test_q66_a_subquery_can_be_a_key_of_several_grouping_sets(agree, sets):
     agree(f"""SELECT c + (SELECT max(a) FROM u WHERE u.a < t.id), a IN (SELECT a FROM u), count(*)
@@ -88,6 +94,9 @@ def test_q69_a_recursion_of_no_table_can_have_a_window(agree):
         FROM (SELECT CASE WHEN id = 1 THEN '[1, 2]' ELSE '{}' END::jsonb AS j FROM t) z,
         jsonb_array_elements_text(j) x WHERE jsonb_typeof(j) = 'array' ORDER BY 1""",
     series="SELECT x FROM u, generate_series(1, 10 / (7 - a)) x WHERE id < 3 ORDER BY 1",
+    on="SELECT x FROM u JOIN unnest(ARRAY[10 / (7 - a)]) x ON a <> 7 ORDER BY 1",
+    nested="""SELECT x FROM t, u JOIN unnest(ARRAY[10 / (7 - u.a)]) x ON true
+        WHERE u.a <> 7 ORDER BY 1""",
     chain="""SELECT x, y FROM u LEFT JOIN unnest(ARRAY[10 / (7 - a)]) x ON true
         JOIN t ON t.id >= u.id - 1, unnest(ARRAY[10 / (t.a - 10)]) y
         WHERE u.a <> 7 AND t.a <> 10 AND x > 1 ORDER BY 1, 2""",
@@ -135,3 +144,15 @@ def test_q72_a_percentile_takes_any_fractions(agree, sql):
 )
 def test_q73_small_valid_expressions_are_answered(agree, sql):
     agree(sql)
+
+
+@known_issue("GROUP BY a primary key does not let the table's other columns be selected")
+def test_q79_a_primary_key_decides_the_other_columns(agree):
+    agree("""CREATE TABLE q79 (id int PRIMARY KEY, name text); INSERT INTO q79 VALUES (2, 'two');
+        SELECT q79.id, name, count(*) FROM q79 JOIN t ON t.a = q79.id GROUP BY q79.id""")
+
+
+@known_issue("a key that repeats a subquery with its own WITH is 42803, unless it is a position")
+def test_q80_a_key_can_repeat_a_subquery_that_has_a_with(agree):
+    key = "a + (WITH w AS (SELECT 1) SELECT * FROM w)"
+    agree(f"SELECT {key}, count(*) FROM t GROUP BY {key} ORDER BY 1")

@@ -8,6 +8,7 @@ mod quantified;
 mod scalar;
 
 use std::mem;
+use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, JoinType, Result, not_impl_err};
@@ -138,8 +139,9 @@ impl Unnester {
     fn node(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let plan = match plan {
             LogicalPlan::Filter(node) => {
-                filter_before_lateral(take(node.input), split_conjunction_owned(node.predicate))?
+                filter_before_lateral(take(node.input), split_conjunction_owned(node.predicate))
             }
+            LogicalPlan::Join(_) => filter_before_lateral(plan, vec![]),
             other => other,
         };
         let lateral = matches!(&plan, LogicalPlan::Join(join) if may_be_lateral(join, self.depth));
@@ -332,23 +334,36 @@ impl Unnester {
 
 /// Tests the rows to the left of a `LATERAL` item before that meets them, as in
 /// `FROM t, jsonb_array_elements(j) WHERE jsonb_typeof(j) = 'array'`.
-fn filter_before_lateral(rows: LogicalPlan, conjuncts: Vec<Expr>) -> Result<LogicalPlan> {
-    let is_lateral = |node: &LogicalPlan| matches!(node, LogicalPlan::Subquery(_));
-    match rows {
-        LogicalPlan::Join(mut join)
+fn filter_before_lateral(rows: LogicalPlan, mut conjuncts: Vec<Expr>) -> LogicalPlan {
+    let has_lateral = |side: &LogicalPlan| any_node(side, |it| matches!(it, LogicalPlan::Subquery(_)));
+    let mut join = match rows {
+        LogicalPlan::Join(join)
             if matches!(join.join_type, JoinType::Inner | JoinType::Left)
-                && [&join.left, &join.right].iter().any(|side| any_node(side, is_lateral)) =>
+                && (has_lateral(&join.left) || has_lateral(&join.right)) =>
         {
-            let (early, late) = conjuncts.into_iter().partition(|it: &Expr| {
-                it.any_column_refs()
-                    && reads_only(it, join.left.schema())
-                    && !contains(it, |part| is_subquery(part) || part.is_volatile_node())
-            });
-            join.left = filter(take(join.left), early).into();
-            Ok(filter(LogicalPlan::Join(join), late))
+            join
         }
-        other => Ok(filter(other, conjuncts)),
+        other => return filter(other, conjuncts),
+    };
+    let test = |side: Arc<LogicalPlan>, conjuncts: &mut Vec<Expr>| {
+        let own = conjuncts.extract_if(.., |it| {
+            it.any_column_refs()
+                && reads_only(it, side.schema())
+                && !contains(it, |part| is_subquery(part) || part.is_volatile_node())
+        });
+        let own = own.collect();
+        Arc::new(filter(take(side), own))
+    };
+    if join.join_type == JoinType::Inner {
+        let mut on = join.filter.take().map(split_conjunction_owned).unwrap_or_default();
+        join.left = test(join.left, &mut on);
+        join.filter = balanced(on, Expr::and);
+        if matches!(*join.right, LogicalPlan::Join(_)) {
+            join.right = test(join.right, &mut conjuncts);
+        }
     }
+    join.left = test(join.left, &mut conjuncts);
+    filter(LogicalPlan::Join(join), conjuncts)
 }
 
 /// Whether outer references on the right of a join can mean its left side. Inside a subquery they

@@ -44,7 +44,14 @@ pub struct Entry {
 impl Default for Scope {
     fn default() -> Self {
         let (columns, tables, functions, aliases, inner_aggregates) = Default::default();
-        Self { columns, tables, functions, aliases, inner_aggregates, schema: Arc::new(DFSchema::empty()) }
+        Self {
+            columns,
+            tables,
+            functions,
+            aliases,
+            inner_aggregates,
+            schema: Arc::new(DFSchema::empty()),
+        }
     }
 }
 

@@ -166,6 +166,16 @@ fn check_offset(function: &str, args: &[Expr]) -> Result<()> {
 fn window_keys(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<()> {
     time::range(window, schema)?;
     let frame = &mut window.window_frame;
+    if let (WindowFrameBound::Following(_), WindowFrameBound::CurrentRow)
+    | (
+        WindowFrameBound::Following(_) | WindowFrameBound::CurrentRow,
+        WindowFrameBound::Preceding(_),
+    ) = (&frame.start_bound, &frame.end_bound)
+    {
+        let (start, end) = (&frame.start_bound, &frame.end_bound);
+        let message = format!("a frame that starts at {start} cannot end at {end}");
+        return Err(raise(Error::new(SqlState::WINDOWING_ERROR, message)));
+    }
     let has_no_offset = [&frame.start_bound, &frame.end_bound]
         .iter()
         .all(|bound| bound.is_unbounded() || **bound == WindowFrameBound::CurrentRow);
