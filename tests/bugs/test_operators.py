@@ -72,8 +72,8 @@ def empty_it(file: Path) -> None:
     os.truncate(file, 0)
 
 
-def outcome_with_damage(cluster: Cluster, sql: str, damage):
-    """Damages the oldest spill file once there is a second. Also says whether it got to."""
+def outcome_with_damage(cluster: Cluster, sql: str, damage, others: int = 1):
+    """Damages the oldest spill file once there are so many others. Also says whether it got to."""
     done, damaged = threading.Event(), threading.Event()
 
     def watch() -> None:
@@ -81,7 +81,7 @@ def outcome_with_damage(cluster: Cluster, sql: str, damage):
             with contextlib.suppress(FileNotFoundError):
                 files = (cluster.workers[0].dir / "spills").rglob("spill-*")
                 files = [file for file in files if file.stat().st_size > 100_000]
-                if len(files) > 1:
+                if len(files) > others:
                     damage(min(files, key=lambda file: file.stat().st_mtime_ns))
                     damaged.set()
 
@@ -111,6 +111,19 @@ def test_o1_a_damaged_spill_file_gives_no_wrong_answer(small, operator, damage):
     tries = [outcome_with_damage(small, sql, damage) for _ in range(3)]
     assert any(damaged for _, damaged in tries), "nothing was spilled"
     assert [got for got, _ in tries if isinstance(got, list) and got != right] == []
+
+
+@pytest.mark.parametrize("damage", [flip_a_bit, empty_it])
+def test_o1_a_damaged_dictionary_on_disk_gives_no_wrong_answer(small, tmp_path, damage):
+    texts = [f"{at:08}" * 1000 for at in range(8000)]
+    rows, path = pa.table({"s": texts * 3}), tmp_path / "texts.parquet"
+    pq.write_table(rows, path, dictionary_pagesize_limit=1 << 30)
+    with small.connect() as connection:
+        connection.execute(f"CREATE EXTERNAL TABLE texts STORED AS PARQUET LOCATION '{path}'")
+    sql = "SELECT count(*) FROM texts WHERE s = repeat(left(s, 8), 1000)"
+    tries = [outcome_with_damage(small, sql, damage, others=0) for _ in range(3)]
+    assert any(damaged for _, damaged in tries), "no dictionary went to disk"
+    assert [got for got, _ in tries if isinstance(got, list) and got != [(24_000,)]] == []
 
 
 @pytest.mark.parametrize(
