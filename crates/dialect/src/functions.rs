@@ -51,6 +51,7 @@ pub use self::casts::{
     TO_NUMBER, TO_NUMERIC, TRY_NUMBER, as_cast, digits_of, fitting_type, numeric_type, to_number,
 };
 pub use self::clock::{STATEMENT_TIMESTAMP, instant};
+pub use self::coalesce::COALESCE;
 pub use self::constraints::{CHECK_UNIQUE, FIT_LENGTH, FIT_SCALE};
 pub use self::conversion::{TO_TEXT, float_text, prints_differently};
 pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS};

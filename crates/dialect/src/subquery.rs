@@ -335,7 +335,8 @@ impl Unnester {
 /// Tests the rows to the left of a `LATERAL` item before that meets them, as in
 /// `FROM t, jsonb_array_elements(j) WHERE jsonb_typeof(j) = 'array'`.
 fn filter_before_lateral(rows: LogicalPlan, mut conjuncts: Vec<Expr>) -> LogicalPlan {
-    let has_lateral = |side: &LogicalPlan| any_node(side, |it| matches!(it, LogicalPlan::Subquery(_)));
+    let has_lateral =
+        |side: &LogicalPlan| any_node(side, |it| matches!(it, LogicalPlan::Subquery(_)));
     let mut join = match rows {
         LogicalPlan::Join(join)
             if matches!(join.join_type, JoinType::Inner | JoinType::Left)

@@ -6,7 +6,6 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{
     Column, ExprSchema, JoinType, Result, ScalarValue, Spans, TableReference, not_impl_err,
 };
-use datafusion::functions::expr_fn::coalesce;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Subquery, lit, when};
 use datafusion::sql::sqlparser::ast::{
     self, Ident, JoinConstraint, JoinOperator, TableAlias, TableFactor, TableWithJoins,
@@ -18,7 +17,7 @@ use super::select::Clauses;
 use super::{Binder, distinctly_named};
 use crate::algebra::{columns, extend, join, named, one_row, project};
 use crate::error::raise;
-use crate::functions::{PROVISIONAL, failure, holds_plain_numeric, is_number};
+use crate::functions::{COALESCE, PROVISIONAL, failure, holds_plain_numeric, is_number};
 use crate::names::{folded, numbered, type_name, unnumbered};
 use crate::syntax::{call, integer_series};
 use crate::typing::{common_type, final_type};
@@ -310,7 +309,7 @@ fn merged(kind: JoinType, sides: [(&LogicalPlan, &Column); 2]) -> Result<Expr> {
         let field = sides[0].0.schema().field_from_column(sides[0].1)?;
         let marks = crate::Kind::of(field).into_iter();
         return Ok(
-            marks.fold(coalesce(vec![left, right]), |it, own| super::kinds::mark(it, own.name()))
+            marks.fold(COALESCE.call(vec![left, right]), |it, own| super::kinds::mark(it, own.name()))
         );
     }
     let [first, second] = sides.map(|(rows, key)| final_type(rows, key));

@@ -23,6 +23,7 @@ use crate::aggregates::{SUM_BIGINT, SUM_REAL, of_exact_numbers};
 use crate::error::raise;
 use crate::functions::time::{INTERVAL, INTERVAL_SPAN};
 use crate::functions::{
+    COALESCE,
     Decimal, FIRST_PRESENT, MULTIPLY, ORDER_KEY, TO_BYTEA, TO_TEXT, is_fraction, is_number,
     is_plain_numeric, plain_numeric,
 };
@@ -522,7 +523,7 @@ fn draw_once(expr: Expr) -> Expr {
     };
     let any_of = |mut operands: Vec<Expr>| match operands.len() {
         1 => operands.remove(0),
-        _ => datafusion::functions::core::coalesce().call(operands),
+        _ => COALESCE.call(operands),
     };
     while let Some(at) = call.args.iter().rev().skip(1).position(Expr::is_volatile) {
         let later = any_of(call.args.split_off(call.args.len() - 1 - at));
