@@ -15,3 +15,4 @@ The volatile call stays above that join.
 
 **Second try.** A row of `VALUES` or a branch of a union that does not itself read the outer row still drew once. It now
 draws for each.
+`WITH ORDINALITY` drew its list twice, once for the items and once for their number. It now computes it once.

@@ -22,6 +22,17 @@ def test_q7_every_branch_of_a_correlated_union_draws_for_each_row(agree, sql):
 
 
 @cases(
+    drawn="""SELECT count(*) FROM generate_series(1, 50), u,
+        generate_series(1, (random() * 3)::int + 0 * id) WITH ORDINALITY z (x, n)
+        WHERE x IS DISTINCT FROM n""",
+    several="SELECT * FROM unnest(ARRAY[5, 6], ARRAY['a']) WITH ORDINALITY z (x, y, n) ORDER BY n",
+    square="SELECT * FROM unnest(ARRAY[[5, 6], [7, 8]]) WITH ORDINALITY z (x, n) ORDER BY n",
+)
+def test_q7_with_ordinality_numbers_the_very_items_that_it_yields(agree, sql):
+    agree(sql)
+
+
+@cases(
     first=f"SELECT count(*) FROM {LISTS} WHERE r[1] <> (SELECT x FROM unnest(r) x LIMIT 1)",
     third=f"""SELECT count(*) FROM {LISTS}
         WHERE r[3] <> (SELECT x FROM unnest(r) x OFFSET 2 LIMIT 1)""",

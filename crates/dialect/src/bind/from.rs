@@ -19,7 +19,7 @@ use crate::algebra::{columns, extend, join, named, one_row, project};
 use crate::error::raise;
 use crate::functions::{COALESCE, PROVISIONAL, failure, holds_plain_numeric, is_number};
 use crate::names::{folded, numbered, type_name, unnumbered};
-use crate::syntax::{call, integer_series};
+use crate::syntax::{call, integer_series, list_name};
 use crate::typing::{common_type, final_type};
 
 /// Rows, and the names that they bring into scope.
@@ -195,11 +195,8 @@ impl Binder<'_> {
                 (self.lateral(before, |binder| binder.query(*subquery))?, alias)
             }
             TableFactor::Derived { .. } => return crate::sampling::not_a_table(),
-            TableFactor::UNNEST { array_exprs, alias, with_ordinality: false, .. } => {
-                let rows = |list| ast::SelectItem::UnnamedExpr(call("unnest", vec![list]));
-                let items = array_exprs.into_iter().map(rows).collect();
-                let (row, clauses) = (Relation::of(one_row()), Clauses { items, ..Clauses::all() });
-                (self.lateral(before, |binder| binder.select_from(row, clauses))?, alias)
+            TableFactor::UNNEST { array_exprs, alias, with_ordinality, .. } => {
+                (self.lateral(before, |binder| binder.lists(array_exprs, with_ordinality))?, alias)
             }
             TableFactor::Table { ref mut alias, with_ordinality: false, .. }
             | TableFactor::Function { ref mut alias, with_ordinality: false, .. } => {
@@ -226,6 +223,24 @@ impl Binder<'_> {
             table.scope.functions.push(Entry { name, ..only.clone() });
         }
         Ok(table)
+    }
+
+    /// The items of some lists, side by side. If they `are_numbered`, the last list reads the others.
+    fn lists(&mut self, mut lists: Vec<ast::Expr>, are_numbered: bool) -> Result<LogicalPlan> {
+        let mut row = Relation::of(one_row());
+        if let (true, Some((_, others))) = (are_numbered, lists.split_last_mut()) {
+            let items = others.iter_mut().enumerate().map(|(at, list)| {
+                let expr = std::mem::replace(list, ast::Expr::Identifier(list_name(at)));
+                ast::SelectItem::ExprWithAlias { expr, alias: list_name(at) }
+            });
+            let clauses = Clauses { items: items.collect(), ..Clauses::all() };
+            row = Relation::of(self.select_from(row, clauses)?);
+        }
+        let rows = |list| ast::SelectItem::UnnamedExpr(call("unnest", vec![list]));
+        self.select_from(
+            row,
+            Clauses { items: lists.into_iter().map(rows).collect(), ..Clauses::all() },
+        )
     }
 
     /// A table of the catalog, a `WITH` query or a table function, without its alias.

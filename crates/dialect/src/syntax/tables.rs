@@ -7,8 +7,8 @@ use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::planner::RelationPlannerContext;
 use datafusion::logical_expr::{self, LogicalPlan, LogicalPlanBuilder, try_cast};
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, FunctionArg, Interval, ObjectName, Query, SetExpr, TableAlias, TableAliasColumnDef,
-    TableFactor, TableFunctionArgs, Value, Visit, visit_expressions,
+    self, Expr, FunctionArg, Ident, Interval, ObjectName, Query, SetExpr, TableAlias,
+    TableAliasColumnDef, TableFactor, TableFunctionArgs, Value, Visit, visit_expressions,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -93,18 +93,24 @@ fn called(name: String) -> TableAlias {
     TableAlias { explicit: true, name: name.as_str().into(), columns: vec![], at: None }
 }
 
-/// `WITH ORDINALITY`, as a second list.
+/// The name under which `WITH ORDINALITY` reads one of its lists, so that each is computed once.
+pub fn list_name(position: usize) -> Ident {
+    Ident::new(format!("__list{position}"))
+}
+
+/// `WITH ORDINALITY`, as one more list.
 fn number_items(table: &mut TableFactor) {
-    if let TableFactor::UNNEST { array_exprs, alias, with_ordinality: numbers @ true, .. } = table
-        && let [list] = array_exprs.as_slice()
-    {
-        let one = Expr::value(Value::Number("1".into(), false));
-        let length = call("array_length", vec![call(ITEMS.name(), vec![list.clone()])]);
-        array_exprs.push(call(SERIES, vec![one, length]));
-        *numbers = false;
+    if let TableFactor::UNNEST { array_exprs, alias, with_ordinality: true, .. } = table {
+        let items = |at| call(ITEMS.name(), vec![Expr::Identifier(list_name(at))]);
+        let lengths = (0..array_exprs.len()).map(|at| call("array_length", vec![items(at)]));
+        let longest = call("greatest", lengths.collect());
         let alias = alias.get_or_insert_with(|| called("unnest".into()));
-        let names = [alias.name.clone(), "ordinality".into()].into_iter().skip(alias.columns.len());
+        let name = if array_exprs.len() == 1 { alias.name.clone() } else { "unnest".into() };
+        let names = vec![name; array_exprs.len()].into_iter().chain(["ordinality".into()]);
+        let names = names.skip(alias.columns.len());
         alias.columns.extend(names.map(|name| TableAliasColumnDef { name, data_type: None }));
+        array_exprs
+            .push(call(SERIES, vec![Expr::value(Value::Number("1".into(), false)), longest]));
     }
 }
 
