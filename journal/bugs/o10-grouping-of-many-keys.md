@@ -10,3 +10,6 @@ writes for `grouping()`.
 **Test.** `test_o10_…` in `tests/bugs/test_operators.py`.
 
 **Cost.** None.
+
+**Second try.** `grouping()` agreed with PostgreSQL from 9 to 64 keys. Over 64 keys, or 64 with a repeated set, are
+0A000.

@@ -13,3 +13,6 @@ ones would need over 10¹¹ of their largest values to carry, and still raise 22
 **Cost.** Eight bytes a group, and one more column in such a sum's partial state.
 
 **Second try.** Averages, deviations and sliding sums of ±9e37 were as in PostgreSQL. A total of over 38 digits is 22003.
+
+**Second try.** Sums under `FILTER`, `DISTINCT` and grouping sets held. Beside `count(DISTINCT …)` a partial sum of over
+38 digits was still 22003.

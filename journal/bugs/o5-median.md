@@ -9,3 +9,5 @@
 **Tests.** `test_o5_a_median_is_the_fiftieth_percentile`.
 
 **Cost.** Its type is now always `double precision`, as that of `percentile_cont` is.
+
+**Second try.** It equalled `percentile_cont(0.5)` for seven types under `ROLLUP`.

@@ -10,3 +10,6 @@ columns it reads, and the subquery refers to its result.
 **Test.** `test_q23_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** The operands of an aggregate in a subquery are bound twice.
+
+**Second try.** Twenty-four forms, in every clause, nested, and beside windows. None was wrong. `grouping()` in a
+subquery, and such a subquery repeated under `DISTINCT … ORDER BY`, were errors.

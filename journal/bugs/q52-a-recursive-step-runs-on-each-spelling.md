@@ -12,3 +12,5 @@ that, on workers and on the coordinator.
 
 **Cost.** One more aggregate in each round of such a recursion. A query's `Recursive` names the columns that it compares,
 which changes the form in which queries are saved for a takeover.
+
+**Second try.** Recursions of intervals, arrays of them, `jsonb` and `char(n)` agreed with PostgreSQL.

@@ -11,3 +11,4 @@ unless the call is a key.
 **Test.** `test_q59_…` in `tests/bugs/test_sql.py`.
 
 **Second try.** With the call as a key, with computed keys and over groups, the rows were PostgreSQL's.
+**Second try.** Five forms with series, empty arrays, aggregates, constants and subqueries held.

@@ -157,6 +157,24 @@ def test_q73_small_valid_expressions_are_answered(agree, sql):
     agree(sql)
 
 
+def test_q81_using_can_share_the_result_of_grouping(agree):
+    agree("""SELECT id, b FROM (SELECT a, grouping(a, c) AS b FROM t GROUP BY CUBE (a, c)) z
+        RIGHT JOIN u USING (b, a) ORDER BY 1, 2""")
+
+
+def test_q82_a_column_that_is_shared_with_a_lateral_item_keeps_its_type(agree):
+    agree("""SELECT sum(c) / 2 FROM unnest(ARRAY[1, 2]) x (c)
+        LEFT JOIN LATERAL (VALUES (x.c + 1), (9)) z (c) USING (c)""")
+
+
+@known_issue(
+    "two equal keys of grouping sets are taken for one, unless positions or aliases name both"
+)
+def test_q83_an_equal_key_that_is_written_out_is_the_first_item(agree):
+    agree("""SELECT id + a, id + a, count(*) FROM u GROUP BY GROUPING SETS ((id + a, 2), (2))
+        ORDER BY 1, 2, 3""")
+
+
 @known_issue("GROUP BY a primary key does not let the table's other columns be selected")
 def test_q79_a_primary_key_decides_the_other_columns(agree):
     agree("""CREATE TABLE q79 (id int PRIMARY KEY, name text); INSERT INTO q79 VALUES (2, 'two');

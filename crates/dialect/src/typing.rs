@@ -43,7 +43,7 @@ pub use self::order::keep as keep_order;
 pub use self::parameters::ParameterTypes;
 pub use self::text::{with_own_spaces, with_spaces};
 pub use self::unify::common_type;
-use crate::algebra::{columns, contains, map_exprs, map_inputs, project, refresh, take};
+use crate::algebra::{any_node, columns, contains, map_exprs, map_inputs, project, refresh, take};
 use crate::functions::{NAMED_CAST, OF_KIND, PROVISIONAL, UNTYPED, failure};
 use crate::local_time::{is_instant, read_instants};
 use crate::simplify::Simplifier;
@@ -76,6 +76,13 @@ pub fn type_of_constant(constant: Expr) -> Result<DataType> {
 pub fn final_type(plan: &LogicalPlan, column: &Column) -> Result<DataType> {
     let at = plan.schema().index_of_column(column)?;
     let source = match plan {
+        // The types of a `LATERAL` item depend on the rows to its left.
+        LogicalPlan::Join(join)
+            if join.right.schema().has_column(column)
+                && any_node(&join.right, |it| matches!(it, LogicalPlan::Subquery(_))) =>
+        {
+            None
+        }
         LogicalPlan::Join(join) => [&join.left, &join.right]
             .into_iter()
             .find(|side| side.schema().has_column(column))
@@ -93,8 +100,12 @@ pub fn final_type(plan: &LogicalPlan, column: &Column) -> Result<DataType> {
     }
     let simplifier =
         Simplifier::new(Arc::default(), pivotwell_calendar::Zone::UTC, Default::default());
-    let typed = resolve(plan.clone(), &simplifier);
-    Ok(typed.as_ref().unwrap_or(plan).schema().field(at).data_type().clone())
+    // Positions can change, since `grouping()` takes the id of the set away.
+    let typed = resolve(plan.clone(), &simplifier).ok();
+    let field = typed
+        .as_ref()
+        .and_then(|it| it.schema().maybe_index_of_column(column).map(|at| it.schema().field(at)));
+    Ok(field.unwrap_or(plan.schema().field(at)).data_type().clone())
 }
 
 /// The columns that a node's expressions can read.

@@ -327,7 +327,8 @@ fn merged(kind: JoinType, sides: [(&LogicalPlan, &Column); 2]) -> Result<Expr> {
             marks.fold(COALESCE.call(vec![left, right]), |it, own| super::kinds::mark(it, own.name()))
         );
     }
-    let [first, second] = sides.map(|(rows, key)| final_type(rows, key));
+    let both = join(sides[0].0.clone(), JoinType::Inner, sides[1].0.clone(), vec![])?;
+    let [first, second] = sides.map(|(_, key)| final_type(&both, key));
     let (first, second) = (first?, second?);
     let common = common_type(&first, &second).filter(|it| is_number(it) || it.is_temporal());
     let suffices =

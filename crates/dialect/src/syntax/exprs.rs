@@ -5,16 +5,16 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, ArrayElemTypeDef, BinaryOperator, CastKind, CharacterLength, DataType,
     ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
-    FunctionArgumentList, FunctionArguments, Ident, IntervalFields, ObjectName, TimezoneInfo, TypedString, UnaryOperator, Value,
-    visit_expressions, visit_expressions_mut,
+    FunctionArgumentList, FunctionArguments, Ident, IntervalFields, ObjectName, TimezoneInfo,
+    TypedString, UnaryOperator, Value, visit_expressions, visit_expressions_mut,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
 use crate::functions::{
-    FIRST_BYTES, INTERPOLATE, Kind, LISTS, OF_KIND, PERCENTILE_RANK, PROVISIONAL, SORT_LIST, TO_CHARACTER,
-    TO_NUMERIC, TO_VARYING, UNTYPED,
+    FIRST_BYTES, INTERPOLATE, Kind, LISTS, OF_KIND, PERCENTILE_RANK, PROVISIONAL, SORT_LIST,
+    TO_CHARACTER, TO_NUMERIC, TO_VARYING, UNTYPED,
 };
 use crate::names::folded;
 use crate::parse::take;

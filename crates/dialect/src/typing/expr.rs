@@ -23,9 +23,8 @@ use crate::aggregates::{SUM_BIGINT, SUM_REAL, of_exact_numbers};
 use crate::error::raise;
 use crate::functions::time::{INTERVAL, INTERVAL_SPAN};
 use crate::functions::{
-    COALESCE,
-    Decimal, FIRST_PRESENT, MULTIPLY, ORDER_KEY, TO_BYTEA, TO_TEXT, is_fraction, is_number,
-    is_plain_numeric, plain_numeric,
+    COALESCE, Decimal, FIRST_PRESENT, MULTIPLY, ORDER_KEY, TO_BYTEA, TO_TEXT, is_fraction,
+    is_number, is_plain_numeric, plain_numeric,
 };
 use crate::local_time::casts_time;
 
