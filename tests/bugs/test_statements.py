@@ -167,9 +167,7 @@ def test_q82_a_column_that_is_shared_with_a_lateral_item_keeps_its_type(agree):
         LEFT JOIN LATERAL (VALUES (x.c + 1), (9)) z (c) USING (c)""")
 
 
-@known_issue(
-    "two equal keys of grouping sets are taken for one, unless positions or aliases name both"
-)
+@known_issue("two equal keys of grouping sets are taken for one if one is written out")
 def test_q83_an_equal_key_that_is_written_out_is_the_first_item(agree):
     agree("""SELECT id + a, id + a, count(*) FROM u GROUP BY GROUPING SETS ((id + a, 2), (2))
         ORDER BY 1, 2, 3""")
@@ -185,3 +183,16 @@ def test_q79_a_primary_key_decides_the_other_columns(agree):
 def test_q80_a_key_can_repeat_a_subquery_that_has_a_with(agree):
     key = "a + (WITH w AS (SELECT 1) SELECT * FROM w)"
     agree(f"SELECT {key}, count(*) FROM t GROUP BY {key} ORDER BY 1")
+
+
+@known_issue("under coalesce, a LATERAL in a subquery can read an outer table of its alias")
+def test_q84_a_guarded_subquery_keeps_its_own_references(agree):
+    agree("""SELECT id, coalesce(a, (SELECT count(*) FROM u t
+            JOIN LATERAL generate_series(1, least(t.b, 3)) z (c) ON t.b = z.c))
+        FROM t ORDER BY id""")
+
+
+@known_issue("a column that USING shares with an INTERSECT can have the wrong integer type")
+def test_q85_a_column_that_is_shared_with_an_intersection_has_the_type_of_both(agree):
+    agree("""SELECT sum(a) / 2 FROM u
+        JOIN (SELECT a FROM t INTERSECT ALL SELECT 1::bigint) z USING (a)""")
