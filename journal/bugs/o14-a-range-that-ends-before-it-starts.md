@@ -6,6 +6,6 @@ counts all the NULLs. `tests.fuzz.windows` found it with seeds 28 and 123.
 **Cause.** Such a frame was taken to have no rows. But no offset moves a NULL, an infinity or a NaN, so both of its edges
 stay at that key's peers.
 
-**Fix.** Under `RANGE` the frame becomes the row's peers, which count only if the key is one of those.
+**Fix.** Our own frames compute it, since [q65](q65-range-taken-for-empty.md).
 
 **Test.** `test_o14_…` in `tests/bugs/test_frames.py`. **Cost.** None.

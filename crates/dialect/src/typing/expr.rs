@@ -119,15 +119,6 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     coerce(expr, schema)
 }
 
-/// Whether `key` is NULL, infinite or not a number.
-fn is_immovable(key: &Expr, schema: &DFSchema) -> Result<Expr> {
-    let (kind, is_null) = (key.get_type(schema)?, key.clone().is_null());
-    Ok(match kind.is_floating() {
-        true => is_null.or((key.clone() - key.clone()).not_eq(lit(ScalarValue::new_zero(&kind)?))),
-        false => is_null,
-    })
-}
-
 /// Of two maps neither is the lesser, and so it is for whatever holds one.
 pub fn has_order(data_type: &DataType) -> bool {
     match data_type {
