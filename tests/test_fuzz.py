@@ -3,8 +3,6 @@
 import pytest
 
 from tests.fuzz import bounds, conditions, exports, parameters, sessions, statements, windows
-
-
 from tests.fuzz.expressions.run import servers
 from tests.fuzz.rounds import FIRST_VOLATILE_SEED, play
 

@@ -323,9 +323,8 @@ fn merged(kind: JoinType, sides: [(&LogicalPlan, &Column); 2]) -> Result<Expr> {
     if kind == JoinType::Full {
         let field = sides[0].0.schema().field_from_column(sides[0].1)?;
         let marks = crate::Kind::of(field).into_iter();
-        return Ok(
-            marks.fold(COALESCE.call(vec![left, right]), |it, own| super::kinds::mark(it, own.name()))
-        );
+        return Ok(marks
+            .fold(COALESCE.call(vec![left, right]), |it, own| super::kinds::mark(it, own.name())));
     }
     let both = join(sides[0].0.clone(), JoinType::Inner, sides[1].0.clone(), vec![])?;
     let [first, second] = sides.map(|(_, key)| final_type(&both, key));
