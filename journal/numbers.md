@@ -44,8 +44,8 @@ A cast to `double precision` is still the fast way.
 | Option | For | Against |
 |---|---|---|
 | Compute and return `bigint` | Never fails | The wrong type, and so the wrong sums |
-| Compute in 64 bits, and check where the value leaves the formula, as at `2a11e0a` | `a = b - 53` cannot fail, and can be moved | `a * b / c` has a value where PostgreSQL fails (q48) |
-| **Check each step in its own type** | Exactly PostgreSQL | The planner does not move what can fail, as it never did for `bigint`s |
+| Check each step in 32 bits, tried and undone (q48) | Exactly PostgreSQL | Queries that have their true answer today fail, such as `i * 7919 % 1000003` |
+| **Compute in 64 bits, and check where the value leaves the formula** | PostgreSQL's types, and the plans that we had | `a * b / c` has its true value where PostgreSQL fails |
 
 ## One place for coercions
 

@@ -16,7 +16,7 @@ SELECT sum(9223372036854775807 - id) FROM a;
 -- error: 22003
 SELECT -small FROM types;
 -- duckdb: SELECT small::bigint * small * small, -small::bigint, id // 2 FROM types
-SELECT small::bigint * small * small, -small::bigint, id / 2 FROM types;
+SELECT (small * small * small)::bigint, -small::bigint, id / 2 FROM types;
 -- duckdb: SELECT sum(v) // 7, sum(k)::double / 7, count(*) // 2 FROM c
 SELECT sum(v) / 7, sum(k) / 7, sum(CASE WHEN k > 0 THEN 1 ELSE 0 END) / 2 FROM c;
 

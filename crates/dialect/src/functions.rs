@@ -48,7 +48,8 @@ pub use self::arrays::{
 };
 pub use self::bytes::{BYTE_LENGTH, TO_BYTEA, TO_UUID, UUID, is_bytea, read_bytea};
 pub use self::casts::{
-    TO_NUMBER, TO_NUMERIC, TRY_NUMBER, as_cast, digits_of, fitting_type, numeric_type, to_number,
+    NARROW, TO_NUMBER, TO_NUMERIC, TRY_NUMBER, as_cast, digits_of, fitting_type, numeric_type,
+    to_number,
 };
 pub use self::clock::{STATEMENT_TIMESTAMP, instant};
 pub use self::coalesce::COALESCE;

@@ -91,6 +91,12 @@ def _equal_zeros(case: Case) -> bool:
     )
 
 
+def _overflow_within(case: Case) -> bool:
+    """Ours must be the value of the formula in 64 bits."""
+    overflows = re.fullmatch("(integer|smallint) out of range", case.theirs.message)
+    return bool(overflows) and case.is_as(re.sub(r"::int[24]\b(?!\[)", "::int8", case.sql))
+
+
 def _harmless_extension(case: Case) -> bool:
     is_extreme = re.match(
         r"function (min|max)\((boolean|bytea|uuid)\) does not", case.theirs.message
@@ -206,6 +212,7 @@ EXCUSES: dict[str, Callable[[Case], bool]] = {
     "tell every microsecond apart": _julian_decimals,
     "read from the text of any timestamp": _time_of_a_timestamp,
     "Of equal intervals": _equal_intervals,
+    "overflows only inside a formula": _overflow_within,
     "PostgreSQL rounds at each row": _exact_sums,
     "`cbrt` is correctly rounded": _cube_root,
     "also take booleans, bytes and UUIDs": _harmless_extension,

@@ -26,11 +26,15 @@ use super::{Definition, Function, Kernel, as_given, define};
 use crate::error::{out_of_range, raise};
 use crate::names::type_name;
 
-pub const ALL: [&Function; 3] = [&TO_NUMBER, &TRY_NUMBER, &TO_NUMERIC];
+pub const ALL: [&Function; 4] = [&TO_NUMBER, &NARROW, &TRY_NUMBER, &TO_NUMERIC];
 
 /// `cast_number(value, like)` has the type of `like`.
 pub static TO_NUMBER: Function =
     LazyLock::new(|| conversion("cast_number", |args, to| to_number(&args[0], to)));
+
+/// The same, for a result of `smallint` or `integer` arithmetic that was computed as a `bigint`.
+pub static NARROW: Function =
+    LazyLock::new(|| conversion("narrow_integer", |args, to| to_number(&args[0], to)));
 
 /// The same, with NULL in place of an error.
 pub static TRY_NUMBER: Function = LazyLock::new(|| {
@@ -52,7 +56,7 @@ fn conversion(name: &'static str, kernel: Kernel) -> Arc<ScalarUDF> {
 /// The operand and the target of a call that stands for a cast.
 pub fn as_cast(expr: &Expr) -> Option<(&Expr, DataType)> {
     match expr {
-        Expr::ScalarFunction(call) if call.func == *TO_NUMBER => {
+        Expr::ScalarFunction(call) if call.func == *TO_NUMBER || call.func == *NARROW => {
             Some((call.args.first()?, call.args.get(1)?.as_literal()?.data_type()))
         }
         _ => None,

@@ -80,7 +80,8 @@ pub fn bitwise(mut left: Expr, op: Operator, mut right: Expr, schema: &DFSchema)
     Ok(if is_short { cast((bits << lit(16)) >> lit(16), DataType::Int16) } else { bits })
 }
 
-/// A step that could overflow its type is computed in `bigint`s, and checked on its way back.
+/// A formula is computed in `bigint`s, and checked only where its operands are long enough to
+/// overflow one. A narrower `result` is checked once, at the end.
 fn integer(
     left: Expr,
     op: Operator,
@@ -92,23 +93,20 @@ fn integer(
     if let Some(constant) = of_integer_constants(&left, op, &right, result) {
         return Ok(constant);
     }
-    let needed = result_bits(bits(&left, schema), op, bits(&right, schema));
-    // Arrow checks a division itself.
-    let is_safe = needed < width(result) || matches!(op, Operator::Divide | Operator::Modulo);
-    let wide = if is_safe { result } else { &DataType::Int64 };
-    let fits = needed < width(wide);
-    let (left, right) = (convert(left, &types[0], wide), convert(right, &types[1], wide));
+    let (left, own) = numbers::unnarrowed(left, &types[0]);
+    let (right, other) = numbers::unnarrowed(right, &types[1]);
+    let stays_narrow = matches!(op, Operator::Divide | Operator::Modulo)
+        && ![own, other].contains(&&DataType::Int64);
+    let wide = if stays_narrow { result } else { &DataType::Int64 };
+    let fits = result_bits(bits(&left, schema), op, bits(&right, schema)) <= 63;
+    let (left, right) = (convert(left, own, wide), convert(right, other, wide));
     let computed = match op {
         Operator::Plus if !fits => ADD.call(vec![left, right]),
         Operator::Minus if !fits => SUBTRACT.call(vec![left, right]),
         Operator::Multiply if !fits => MULTIPLY.call(vec![left, right]),
         _ => binary_expr(left, op, right),
     };
-    Ok(convert(computed, wide, result))
-}
-
-fn width(whole: &DataType) -> u32 {
-    whole.primitive_width().map_or(64, |bytes| 8 * bytes as u32)
+    if stays_narrow { Ok(computed) } else { numbers::narrowed(computed, result) }
 }
 
 fn of_integer_constants(left: &Expr, op: Operator, right: &Expr, to: &DataType) -> Option<Expr> {
@@ -130,14 +128,14 @@ fn bits(expr: &Expr, schema: &DFSchema) -> u32 {
     match expr {
         Expr::Literal(whole, _) => Decimal::of_scalar(whole)
             .map_or(64, |it| 128 - it.digits.unsigned_abs().leading_zeros()),
-        Expr::Cast(node) if node.field.data_type().is_signed_integer() => {
-            bits(&node.expr, schema).min(width(node.field.data_type()))
-        }
+        Expr::Cast(node) if node.field.data_type() == &DataType::Int64 => bits(&node.expr, schema),
         Expr::BinaryExpr(pair) if pair.op.is_numerical_operators() => {
             result_bits(bits(&pair.left, schema), pair.op, bits(&pair.right, schema))
         }
         other => match other.get_type(schema) {
-            Ok(whole) if whole.is_integer() => width(&whole),
+            Ok(whole) if whole.is_integer() => {
+                whole.primitive_width().map_or(64, |bytes| 8 * bytes as u32)
+            }
             _ => 64,
         },
     }

@@ -39,7 +39,7 @@ pub fn call(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
     {
         let magnitude =
             MAGNITUDE.call(vec![convert(call.args.swap_remove(0), whole, &DataType::Int64)]);
-        return Ok(convert(magnitude, &DataType::Int64, &nearest_type(whole)));
+        return numbers::narrowed(magnitude, &nearest_type(whole));
     }
     let function = call.func.clone();
     let name = match (function.name(), types.len()) {

@@ -11,8 +11,9 @@ use datafusion::logical_expr::{
 
 use super::implicit::{Meeting, check_cast, is_quoted};
 use crate::functions::{
-    Decimal, FIT_SCALE, MOST_DIGITS, Number, PROVISIONAL_NUMERIC, TO_NUMBER, TRY_NUMBER, digits_of,
-    fitting_type, is_fraction, is_number, is_plain_numeric, numeric_type, plain_numeric, to_number,
+    Decimal, FIT_SCALE, MOST_DIGITS, NARROW, Number, PROVISIONAL_NUMERIC, TO_NUMBER, TRY_NUMBER,
+    digits_of, fitting_type, is_fraction, is_number, is_plain_numeric, numeric_type, plain_numeric,
+    to_number,
 };
 use crate::names::type_name;
 
@@ -56,10 +57,30 @@ pub fn convert(value: Expr, from: &DataType, to: &DataType) -> Expr {
     {
         return lit(constant);
     }
+    let (value, from) = unnarrowed(value, from);
     match ScalarValue::new_default(to) {
         _ if from == to => value,
         Ok(like) if !is_widening(from, to) => TO_NUMBER.call(vec![value, lit(like)]),
         _ => cast(value, to.clone()),
+    }
+}
+
+/// A result that was computed as a `bigint`, as the integer that it is in PostgreSQL.
+pub fn narrowed(computed: Expr, to: &DataType) -> Result<Expr> {
+    Ok(match to {
+        DataType::Int64 => computed,
+        _ => NARROW.call(vec![computed, lit(ScalarValue::new_zero(to)?)]),
+    })
+}
+
+/// A result of `integer` arithmetic as the `bigint` that it was computed in. Whoever reads it so
+/// gets the true value, and needs no check that could fail.
+pub fn unnarrowed(value: Expr, from: &DataType) -> (Expr, &DataType) {
+    match value {
+        Expr::ScalarFunction(mut call) if call.func == *NARROW => {
+            (call.args.swap_remove(0), &DataType::Int64)
+        }
+        other => (other, from),
     }
 }
 
@@ -93,6 +114,7 @@ fn is_widening(from: &DataType, to: &DataType) -> bool {
 
 /// The cast to a `numeric` of no stated scale. A constant keeps the decimals that it has.
 pub fn to_numeric(value: Expr, from: &DataType) -> Result<Expr> {
+    let (value, from) = unnarrowed(value, from);
     let constant = value.as_literal().filter(|_| !from.is_decimal());
     let own = match constant.map(|constant| converted(constant, &plain_numeric())) {
         Some(Err(malformed)) if is_quoted(&value) => return Err(malformed),
@@ -182,6 +204,11 @@ pub fn unify(operands: &mut [&mut Expr], types: &[DataType], meeting: Meeting) -
         Expr::Literal(whole, _) if has_decimal && data_type.is_integer() => {
             let exact = Decimal::of_scalar(whole).and_then(Decimal::to_scalar);
             exact.map_or_else(|| data_type.clone(), |exact| exact.data_type())
+        }
+        Expr::ScalarFunction(call)
+            if call.func == *NARROW && (has_decimal || !matches!(meeting, Meeting::Choice(_))) =>
+        {
+            DataType::Int64
         }
         _ => data_type.clone(),
     });
