@@ -151,7 +151,10 @@ impl Conversion<'_> {
             }
             exact if exact.is_numeric() => {
                 let numbers = Numbers::of(&cast(values, &numeric_type(exact))?)?;
-                each(&|row| numbers.get(row))
+                match *exact {
+                    PROVISIONAL_NUMERIC => each(&|row| numbers.get(row).map(Number::trimmed)),
+                    _ => each(&|row| numbers.get(row)),
+                }
             }
             _ => {
                 let texts = cast(values, &DataType::Utf8View)?;

@@ -50,7 +50,6 @@ impl Number {
     /// A value of a column that has one scale for all.
     pub fn stored(digits: BigInt, data_type: &DataType) -> Self {
         match *data_type {
-            PROVISIONAL_NUMERIC => Self::new(digits, column::PROVISIONAL_SCALE.into()).trimmed(),
             DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale) => {
                 Self::new(digits, scale.into())
             }

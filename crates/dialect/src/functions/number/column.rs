@@ -23,10 +23,9 @@ use num_bigint::BigInt;
 use super::Number;
 use crate::functions::conversion::cast;
 
-pub const PROVISIONAL_SCALE: i8 = 20;
 /// Exports and external tables have it too, and so do the files of earlier versions. So its trailing zeros
 /// are not printed.
-pub const PROVISIONAL_NUMERIC: DataType = DataType::Decimal128(38, PROVISIONAL_SCALE);
+pub const PROVISIONAL_NUMERIC: DataType = DataType::Decimal128(38, 20);
 
 const NAME: &str = "__numeric";
 static FIELDS: LazyLock<Fields> =
