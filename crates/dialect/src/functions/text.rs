@@ -1,5 +1,6 @@
 //! `format` and `pg_size_pretty`.
 
+use std::num::IntErrorKind;
 use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray};
@@ -92,9 +93,11 @@ fn format(
             Some((position, after)) => (value_at(position)?.unwrap_or("0").trim(), after),
             None => leading_digits(options),
         };
-        let width = match width.parse::<i128>() {
-            Ok(width) if width.unsigned_abs() <= i32::MAX as u128 => width,
-            Ok(_) => return Err(raise(out_of_range("integer"))),
+        let width = match width.parse::<i32>().map_err(|error| *error.kind()) {
+            Ok(i32::MIN) | Err(IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => {
+                return Err(raise(out_of_range("integer")));
+            }
+            Ok(width) => i128::from(width),
             Err(_) if options.starts_with('*') => return Err(super::bytes::misspelled("integer")),
             Err(_) => 0,
         };
