@@ -13,5 +13,4 @@ already given out, up to 2 MiB. So the merge needs megabytes for each key, howev
 **Cost.** Such an attempt copies its keys once more.
 
 **Second try.** Keys of `text[]`, and `EXCEPT ALL`, ran. With 40 keys of `bytea` the scan was refused once, on a loaded
-machine, and ran three times of three later. It needs a page of each column at once, 38 MiB, which is the limit that
-`docs/memory.md` states.
+machine, and ran three times of three later. That is c31.
