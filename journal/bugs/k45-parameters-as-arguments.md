@@ -15,3 +15,6 @@ types, and the other cases have rules of their own.
 **Tests.** `test_k45_…` in `tests/bugs/test_parameters.py`, and `tests/fuzz/parameters.py`.
 
 **Cost.** asyncpg must write `substring(a FROM $1::int)` for a position, as in PostgreSQL.
+
+The new plain `numeric` (q31) then lost the type of the first parameter of `round($1, $2)`, which had been read off a cast.
+`test_parameters_agree_with_postgres` found that, and `round` and `trunc` now ask for a `numeric` themselves.

@@ -15,7 +15,7 @@ use super::expr::is_comparison;
 use super::implicit::{is_quoted, is_untyped};
 use super::type_of_constant;
 use super::unify::common_type;
-use crate::functions::{MULTIPLY, ROW, TEXT, is_bytea, provisional_type};
+use crate::functions::{MULTIPLY, ROW, TEXT, is_bytea, plain_numeric, provisional_type};
 
 /// By the placeholders' names.
 #[derive(Default)]
@@ -104,6 +104,7 @@ impl ParameterTypes {
             }
             ("sha224" | "sha256" | "sha384" | "sha512", all) => self.demand(all, &DataType::Binary),
             ("json_path", [_, path]) => self.demand([path], &DataType::new_list(TEXT, true)),
+            ("round" | "trunc", [value, _]) => self.demand([value], &plain_numeric()),
             // It reads the text of a timestamp too.
             ("time_to_timestamp", [seconds]) => self.accept([seconds], &DataType::Float64),
             (_, all) => self.leave_open(all),
