@@ -196,3 +196,20 @@ def test_q84_a_guarded_subquery_keeps_its_own_references(agree):
 def test_q85_a_column_that_is_shared_with_an_intersection_has_the_type_of_both(agree):
     agree("""SELECT sum(a) / 2 FROM u
         JOIN (SELECT a FROM t INTERSECT ALL SELECT 1::bigint) z USING (a)""")
+
+
+@known_issue("a numeric column that CREATE TABLE AS made with EXCEPT or INTERSECT rounds new rows")
+def test_q89_a_column_of_a_difference_does_not_round(agree):
+    agree("""CREATE TABLE q89 AS SELECT id FROM t EXCEPT SELECT 0.5;
+        INSERT INTO q89 VALUES (0.75); SELECT min(id) FROM q89""")
+
+
+@known_issue("a huge RANGE offset, or a percentile's varying fraction, fails on a plain numeric")
+@cases(
+    offset="""SELECT count(*) OVER (ORDER BY n / 3 RANGE 9223372036854775807 PRECEDING)
+        FROM t ORDER BY 1""",
+    fraction="""SELECT percentile_cont(p) WITHIN GROUP (ORDER BY n / 3)
+        FROM t, unnest(ARRAY[0.5]) p GROUP BY p""",
+)
+def test_q90_a_plain_numeric_is_a_number_to_frames_and_percentiles(agree, sql):
+    agree(sql)
