@@ -56,3 +56,39 @@ These are the main changes. Each bug's file in [`bugs/`](bugs/) has its whole co
 | CSV that is written | Booleans are `t` and `f`, timestamps have a space and PostgreSQL's offset, and whole floats have no `.0` (f4). |
 | Buckets | One exported file always goes as a multipart upload (g4). |
 | Clients | `CHAR` values keep their spaces, and have the type `bpchar` (q37). An `Execute` that no message follows waits 250 ms (k2). |
+
+## The fixes from `8357d6af` to `d547798a`
+
+The same commands, on the same kind of machine, three runs each in turn. An insert of one row became slower by about 5 ms, and
+a query through a view by about 1.5 ms. TPC-H and the freight joins did not change by more than the noise.
+
+| Part | `8357d6af` | `d547798a` | New over old |
+|---|---|---|---|
+| TPC-H, all 22 | 2,255 (2,136 to 2,293) | 2,324 (2,164 to 2,431) | 1.03 |
+| TPC-H 1 | 84 (82 to 88) | 84 (83 to 108) | 1.00 |
+| TPC-H 2 | 59 (54 to 60) | 57 (54 to 69) | 0.97 |
+| TPC-H 17 | 86 (80 to 88) | 90 (79 to 100) | 1.05 |
+| TPC-H 20 | 92 (87 to 105) | 103 (89 to 108) | 1.12 |
+| The 30 freight joins, true statistics | 2,119 (1,992 to 2,160) | 2,209 (1,974 to 2,272) | 1.04 |
+| The same, `inverted` statistics | 2,026 (1,938 to 2,057) | 2,134 (1,763 to 2,282) | 1.05 |
+| A join that spills 422 MiB | 2,408 (2,187 to 2,491) | 2,356 (2,151 to 2,692) | 0.98 |
+| 200 inserts of one row | 2,296 (2,263 to 2,334) | 3,373 (3,228 to 3,672) | **1.47** |
+| 200 lookups | 1,530 (1,378 to 1,639) | 1,817 (1,516 to 1,988) | 1.19 |
+| 200 queries of no table | 271 (231 to 320) | 298 (292 to 322) | 1.10 |
+| 200 queries through a view | 1,258 (1,186 to 1,260) | 1,571 (1,400 to 1,638) | **1.25** |
+| A `RANGE` window with an offset | 323 (312 to 324) | 306 (288 to 316) | 0.95 |
+| `COPY lineitem TO` Parquet | 948 (920 to 961) | 978 (976 to 987) | **1.03** |
+
+No difference was traced by experiment. A commit now waits for two more syncs (p16), and on SQLite each query for one (p29).
+The fixes after `d547798a` were not timed, nor was anything else under [Not timed](#not-timed), but for
+[some false statistics](../benchmarks/README.md#regret-after-the-correctness-fixes).
+
+| Where | What changed, also after `d547798a` |
+|---|---|
+| The catalog | The migrations `ended-tokens` (x20) and `timelines` (p30). A file's description has a new last part (s29). |
+| Workers' folders | The file `.pivotwell-archive` (p16). |
+| Between nodes | Nodes of different sources no longer mix (p28). Workers have new requests (p16), a slice one more range for each stored file (s29), and the coordinators' news one more field (k44). A recursion names the columns that it compares (q52). |
+| Stored files | A plain `numeric` is a struct of one text, with which earlier versions cannot compute (q31). An array of arrays has one more note (q56). |
+| Exports | 20 bytes of checksums before a footer (f32), the logical type `UUID` (f37), and a longer name for the staging folder (f34). |
+| Buckets | One more request for each listing, at a store that does not say whether a page is the last (g21). |
+| Clients | Tokens are longer (x20). A seed of `TABLESAMPLE` takes other rows of a stored table than before (s29). |
