@@ -278,3 +278,11 @@ def test_q88_array_has_finds_a_constant_among_stored_numerics(tmp_path):
     with small_cluster(tmp_path) as cluster:
         run(cluster, "CREATE TABLE t AS SELECT ARRAY[1.5, 2.5] AS l")
         assert run(cluster, "SELECT array_has(l, 1.5), array_has(l, 1.500) FROM t") == [(True,) * 2]
+
+
+@pytest.mark.long
+@known_issue("a join on wide keys can fail with 53200 on 192 MiB for a row of 512 B", strict=False)
+def test_c32_a_calm_run_on_the_smallest_workers_refuses_no_row():
+    """It was seen once, with this seed."""
+    flags = ["--scenario", "calm", "--seed", "5519", "--seconds", "30", "--mib", "192"]
+    subprocess.run([sys.executable, "-m", "tests.promises", *flags], check=True)
