@@ -14,3 +14,6 @@ already given out, up to 2 MiB. So the merge needs megabytes for each key, howev
 
 **Second try.** Keys of `text[]`, and `EXCEPT ALL`, ran. With 40 keys of `bytea` the scan was refused once, on a loaded
 machine, and ran three times of three later. That is c31.
+
+**Review of the replaced test.** The new one has the same budget, rows, statements and counts, on a view in place of a stored table. So it is as
+strict about the merge. The old one is c31's, unchanged, and guards nothing for as long as it is allowed to fail.

@@ -13,3 +13,8 @@ subscript, `ANY` or a function of arrays takes.
 
 **Second try.** Series under arithmetic and casts, nested, grouped, and in `IN` and `ARRAY(…)` held. One in `INSERT …
 VALUES` is refused (q60).
+
+**Review of a changed test.** The fuzzer of statements drew `generate_series(1, 2) + x`, and now adds `coalesce(x, 0)`. The reason holds:
+where PostgreSQL can fold `x` to NULL, it drops the series and yields one row. Of 738 statements in the old form, from seed 3000 on, only
+that of seed 3077 had other rows. But the new form is looser, since it never adds a NULL of a column. A test in
+`tests/bugs/test_statements.py` now does that, and `docs/dialect.md` lists the difference.

@@ -10,3 +10,6 @@ inside a value.
 that would trade an error for a wrong answer.
 
 **Test.** `test_q80_…` in `tests/bugs/test_statements.py`.
+
+**Review of the fuzzer.** It never drew a recursion inside a value in any committed version, so no test became looser. It is blind to
+this bug, and a fix should give its subqueries a depth.

@@ -9,3 +9,6 @@ PostgreSQL also takes `a + id::int` for `a + id`, and we do not. The fuzzer of s
 **Tried.** Nothing in code yet. It could count a key that equals an item as naming the first such item.
 
 **Test.** `test_q83_…` in `tests/bugs/test_statements.py`.
+
+**Review of the fuzzer.** Keys that always differ, by `+` and `-`, are looser than the draw before: two equal keys no longer occur, and
+only the marked test stands for them. The judge is the same. A fix must bring the old draw back.

@@ -33,6 +33,15 @@ def test_q7_with_ordinality_numbers_the_very_items_that_it_yields(agree, sql):
 
 
 @cases(
+    column="SELECT id, generate_series(1, 2) + a FROM t ORDER BY 1, 2",
+    outer="SELECT generate_series(1, 2) + u.b FROM t LEFT JOIN u USING (id) ORDER BY 1",
+    subquery="SELECT generate_series(1, 2) + (SELECT max(b) FROM u WHERE id < 0)",
+)
+def test_q10_a_series_that_is_added_to_a_null_keeps_its_rows(agree, sql):
+    agree(sql)
+
+
+@cases(
     first=f"SELECT count(*) FROM {LISTS} WHERE r[1] <> (SELECT x FROM unnest(r) x LIMIT 1)",
     third=f"""SELECT count(*) FROM {LISTS}
         WHERE r[3] <> (SELECT x FROM unnest(r) x OFFSET 2 LIMIT 1)""",
