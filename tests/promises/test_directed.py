@@ -12,6 +12,7 @@ import json
 import random
 import re
 import socket
+import sqlite3
 import ssl
 import subprocess
 import time
@@ -38,6 +39,9 @@ pytestmark = pytest.mark.long
 ENDLESS = "SELECT count(*) FROM generate_series(1, 1000000000000) t(n) WHERE n % 7 = 3"
 ROWS = 400_000
 WIDE = f"SELECT n, repeat('x', 500) FROM generate_series(1, {ROWS}) t(n)"
+PIVOTS_OF = (
+    "system.adaptations a JOIN system.queries USING (query_id) WHERE application_name = '{}'"
+)
 
 
 def noise(rows: int) -> str:
@@ -89,6 +93,58 @@ def files_under(folder: Path) -> dict[Path, int]:
 def shell(cluster: Cluster, *flags: str) -> subprocess.CompletedProcess:
     command = [paths.PROGRAM, "sql", "--server", cluster.addresses["flight"], *flags]
     return subprocess.run(command, capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("damage", ["a bit", "its end", "all"])
+def test_A4_a_result_that_is_damaged_at_the_coordinator_is_an_error(cluster, damage):
+    """Results go to its disk once unread ones have filled their room in memory."""
+
+    def on_disk() -> list[Path]:
+        files = files_under(cluster.coordinator.dir)
+        return [it for it, size in files.items() if size > 1 << 20]
+
+    with cluster.connect() as connection:
+        connection.execute("BEGIN")
+        for count in range(8):
+            connection.execute(f"DECLARE c{count} CURSOR FOR {WIDE}; FETCH 1 FROM c{count}")
+        wait_until(on_disk, "a result on disk")
+        time.sleep(2)
+        for path in on_disk():
+            data = bytearray(path.read_bytes())
+            data[-100_000] ^= 1
+            path.write_bytes({"a bit": data, "its end": data[:-100_000], "all": b""}[damage])
+        errors = 0
+        for count in range(8):
+            try:
+                with connection.transaction():
+                    rows = connection.execute(f"FETCH ALL FROM c{count}").fetchall()
+                assert len(dict(rows)) == len(rows) == ROWS - 1
+                assert all(1 <= n <= ROWS and text == "x" * 500 for n, text in rows)
+            except psycopg.errors.DataCorrupted:
+                errors += 1
+        assert errors
+
+
+def test_A13_a_pivot_reads_no_file_of_a_finished_side_again(cluster, tmp_path):
+    """Once rows have come, the files of the build side are deleted, and pivots go on."""
+    sql = "SELECT a.n, b.s, repeat('x', 300) FROM probe a JOIN build b ON a.n % 5000 + 1 = b.n"
+    run(cluster, "CREATE TABLE probe AS SELECT n FROM generate_series(1, 1500000) t(n)")
+    for seed in range(1, 11):
+        tag, file = f"reuse {seed}", tmp_path / f"build-{seed}.parquet"
+        run(cluster, f"COPY ({noise(5000)}) TO '{file}'")
+        run(cluster, f"CREATE OR REPLACE EXTERNAL TABLE build STORED AS PARQUET LOCATION '{file}'")
+        with cluster.connect(application_name=tag) as connection:
+            connection.execute(f"SET pivotwell.pivot_chaos = {seed}")
+            connection.execute(f"BEGIN; DECLARE c CURSOR FOR {sql}; FETCH 1 FROM c")
+            if run(cluster, f"SELECT 1 FROM {PIVOTS_OF.format(tag)} AND kind = 'swap_sides'"):
+                continue
+            file.unlink()
+            version = of_query(cluster, tag, "plan_version")
+            assert connection.execute("MOVE ALL IN c").statusmessage == "MOVE 1499999"
+        later = f"{PIVOTS_OF.format(tag)} AND a.plan_version > {version}"
+        if run(cluster, f"SELECT 1 FROM {later} AND from_strategy <> to_strategy"):
+            return
+    pytest.fail("no strategy changed after the files had gone")
 
 
 def test_B21_a_worker_of_another_cluster_is_refused_and_keeps_its_files(tmp_path):
@@ -275,6 +331,38 @@ def test_E2_a_query_that_fills_the_disks_fails_alone(tmp_path, bound):
         wait_until(lambda: not list(cluster.folder.glob("worker-*/spills/*")), "spills to go")
 
 
+@pytest.mark.parametrize("coordinators", [1, 2])
+def test_E3_only_so_many_run_and_only_a_full_queue_refuses(tmp_path, coordinators):
+    def states() -> dict[str, int]:
+        sql = (
+            "SELECT state, count(*) FROM system.queries WHERE application_name = 'many' GROUP BY 1"
+        )
+        return dict(run(cluster, sql))
+
+    flags = ["--max-running", "2", "--max-queued", "4"]
+    with (
+        started(tmp_path, coordinators=coordinators, flags=flags) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        for count, node in zip(range(1, 8), itertools.cycle(cluster.coordinators)):
+            stack.enter_context(sent(cluster, ENDLESS, "many", node))
+            due = {"running": min(count, 2), "queued": min(count - 2, 4), "failed": count - 6}
+            due = {state: n for state, n in due.items() if n > 0}
+            wait_until(lambda due=due: states() == due, str(due))
+            # The coordinators count each other's queues five times a second.
+            time.sleep(1)
+            assert states() == due
+        assert run(cluster, "SELECT sqlstate FROM system.queries WHERE state = 'failed'") == [
+            ("53000",)
+        ]
+        running = "SELECT min(query_id) FROM system.queries WHERE state = 'running'"
+        for ended in range(1, 5):
+            run(cluster, f"CANCEL QUERY {run(cluster, running)[0][0]}")
+            due = {"running": 2, "queued": 4 - ended, "failed": 1, "cancelled": ended}
+            due = {state: n for state, n in due.items() if n}
+            wait_until(lambda due=due: states() == due, str(due))
+
+
 def test_E9_waiting_for_tells_the_truth(tmp_path):
     def waits(tag: str, reason: str) -> None:
         wait_until(lambda: (of_query(cluster, tag, "waiting_for") or "").startswith(reason), reason)
@@ -302,6 +390,34 @@ def test_E9_waiting_for_tells_the_truth(tmp_path):
             worker.kill()
         with sent(cluster, ENDLESS, "alone"):
             waits("alone", "workers")
+
+
+def test_E9_a_query_says_that_it_waits_for_a_retry(tmp_path):
+    duckdb.sql(f"COPY (SELECT 1 AS n) TO '{tmp_path}/t.parquet'")
+    with s3.Store() as store, started(tmp_path, environment=s3.environment(store.url)) as cluster:
+
+        def weather(request: s3.Request) -> str | None:
+            return None if request.is_from(cluster.coordinator.pid) else "error"
+
+        store.client.create_bucket(Bucket="lake")
+        store.client.upload_file(str(tmp_path / "t.parquet"), "lake", "t/t.parquet")
+        run(cluster, "CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION 's3://lake/t/'")
+        with store.under(weather), sent(cluster, "SELECT sum(n) FROM t", "read"):
+            wait_until(lambda: "a retry" in (of_query(cluster, "read", "waiting_for") or ""), "it")
+
+
+def test_E9_a_query_says_that_it_waits_for_the_catalog(tmp_path):
+    sql = f"SELECT count(*) FROM ({ENDLESS.replace('count(*)', 'n')}) a JOIN t USING (n)"
+    with started(tmp_path) as cluster:
+        run(cluster, f"CREATE TABLE t AS {noise(1000)}")
+        with (
+            sent(cluster, f"SET pivotwell.pivot_chaos = 1; {sql}", "read"),
+            contextlib.closing(sqlite3.connect(cluster.catalog, timeout=60)) as catalog,
+        ):
+            wait_until(lambda: of_query(cluster, "read", "state") == "running", "its start")
+            catalog.execute("BEGIN IMMEDIATE")
+            why = "the catalog"
+            wait_until(lambda: why in (of_query(cluster, "read", "waiting_for") or ""), why)
 
 
 def test_E9_pg_stat_activity_tells_the_truth(tmp_path):
