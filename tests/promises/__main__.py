@@ -41,6 +41,7 @@ SCENARIOS = {
     "disks": (1, "sqlite", [2, 3], [(DISK, BRIEF), ([*WORKER, "pause_coordinator"], SHORT)]),
     "coordinators": (3, "sqlite", [2, 3], [(COORDINATOR, MEDIUM), (WORKER + DISK, SHORT)]),
     "storm": (3, "sqlite", [2, 3], [(WORKER + DISK, BRIEF)] * 2 + [(COORDINATOR, BRIEF)]),
+    "types": (2, "sqlite", [2, 3], [(WORKER, BRIEF), (["kill", *COORDINATOR], BRIEF)]),
     "blackout": (2, "sqlite", [1, 2, 3], [(EVERYTHING, SHORT), (COORDINATOR, SHORT)]),
     "database": (3, "postgres", [2, 3], [([*CATALOG, "cut_from_database"], MEDIUM), (DISK, BRIEF)]),
     "lossy": (3, "relayed", [2, 3], [(["lose_answers"], MEDIUM), (WORKER + COORDINATOR, BRIEF)]),
@@ -208,7 +209,9 @@ def record(folder: Path, args: argparse.Namespace) -> None:
     plan["sizes"] = workload.sizes(scale)
     with workload.make_tables(folder / "files", seed, plan["sizes"]) as oracle:
         shapes = SHAPES.get(scenario, workload.SHAPES)
-        plan["queries"] = workload.make_queries(oracle, seed, folder / "answers", shapes, scale)
+        plan["queries"] = workload.make_queries(
+            oracle, seed, folder / "answers", shapes, scale, disguise=scenario == "types"
+        )
         plan["sources"] = workload.make_sources(oracle, seed, scale)
     # With an odd seed there are fewer places than clients, so faults meet queued queries.
     flags = ["--max-running", str(coordinators + 1 if seed % 2 else 200)]

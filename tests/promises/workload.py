@@ -5,6 +5,7 @@ A row is known by the hash of its CSV line, whichever protocol brought it.
 
 import hashlib
 import random
+import re
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -144,10 +145,42 @@ SPREAD = """pair pair pair wide triple triple triple semi semi_build not_in mark
 ranked twice cycle sets scalar random volatile heavy median median median distinct total total
 lopsided viewed"""
 SPILLING = "spilling spilling heavy heavy heavy wide median " * 2
+#: Each turns an integer into another type, and keeps it equal to just what it equalled.
+#: Most of them write one value in several ways, by the `id` of its row.
+DISGUISES = [
+    "round({x}::NUMERIC / 4, (2 + {id} % 3)::INT)",
+    "({x}::NUMERIC * 1e40 + round(0::NUMERIC, ({id} % 3)::INT))",
+    "({x} / 4.0)::NUMERIC(20, 2)",
+    "CASE WHEN {id} % 2 = 0 THEN ({x} - 7)::FLOAT8 ELSE -((7 - {x})::FLOAT8) END",
+    "{x} * CASE WHEN {id} % 2 = 0 THEN INTERVAL '1 day' ELSE INTERVAL '24 hours' END",
+    "({x}::TEXT || repeat('.0', ({id} % 2)::INT))::JSONB",
+    "({x}::TEXT || repeat(' ', ({id} % 3)::INT))::CHAR(12)",
+    "CASE WHEN {x} IS NOT NULL THEN ARRAY[{x}, NULL] END",
+    "md5({x}::TEXT)::UUID",
+    "to_timestamp({x})",
+]
+
+
+def disguised(sql: str, rng: random.Random) -> str:
+    """A query with the same answer, whose keys are of other types and whose sums are numerics."""
+
+    def keys(found: re.Match) -> str:
+        form = rng.choice(DISGUISES)
+        return re.sub(r"(\w)\.\w+", lambda it: form.format(x=it[0], id=f"{it[1]}.id"), found[0])
+
+    sql = re.sub(
+        r"\b\w\.k = \w\.id|(?<=DISTINCT )\w\.\w(?=\))|(?<=PARTITION BY )b\.g(?= O)", keys, sql
+    )
+    return sql.replace("sum(a.v)", "(sum(a.v::NUMERIC / 8) * 8)::BIGINT")
 
 
 def make_queries(
-    oracle: duckdb.DuckDBPyConnection, seed: int, folder: Path, shapes: str, scale: int
+    oracle: duckdb.DuckDBPyConnection,
+    seed: int,
+    folder: Path,
+    shapes: str,
+    scale: int,
+    disguise: bool,
 ) -> list[dict]:
     """Saves as `N.npy` all the rows from which the answer of query N may be taken.
 
@@ -156,6 +189,7 @@ def make_queries(
     rng, queries = random.Random(seed), []
 
     def add(sql: str, whole: str, ordered=False, limit=None) -> None:
+        sql = disguised(sql, rng) if disguise else sql
         rows = hashes(map(line, oracle.execute(whole.format_map(PLAIN)).fetchall()))
         np.save(folder / f"{len(queries)}.npy", rows)
         limited = limit is not None and limit < len(rows)
