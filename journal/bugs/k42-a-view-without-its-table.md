@@ -13,4 +13,5 @@ still exists. Such a drop requires that no more views depend on what it drops.
 **Cost.** A transaction that makes a view gets 40001 also after a bare `DROP TABLE` of what the view reads.
 
 **Second try.** A table was dropped with `CASCADE` and made again with other columns, and the view still committed, and
-failed when it was read. The premise asks only for the name. That is open, as `test_k42_a_view_does_not_commit_…` shows.
+failed when it was read. The premise asked only for the name. It now asks for the same table, or for one with the same
+columns, which the view would have followed anyway. `test_k42_a_view_does_not_commit_…` shows it.

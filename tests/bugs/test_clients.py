@@ -24,7 +24,6 @@ from harness import paths
 from harness.browser import chromium
 from harness.cluster import Cluster
 from harness.terminal import Terminal
-from tests.bugs import known_issue
 
 SMALL = {"workers": 2, "slots": 2, "memory": "512MiB", "disk": "512MiB"}
 #: The date is the 2nd in Tokyo, and the 1st in UTC.
@@ -603,7 +602,6 @@ def test_k42_a_view_and_the_drop_of_its_table_do_not_both_commit(cluster, db, la
     assert found == [] or answer(db, f"SELECT a FROM {view}") == []
 
 
-@known_issue("a view commits though its table was dropped with CASCADE and made with other columns")
 def test_k42_a_view_does_not_commit_once_its_table_has_been_made_again(cluster, db):
     db.execute("CREATE TABLE k42_again (a int)")
     with cluster.connect() as other:

@@ -7,7 +7,7 @@ use arrow::datatypes::SchemaRef;
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use crate::contents::{Contents, Edit, Meaning, conflict};
+use crate::contents::{Contents, Edit, conflict};
 use crate::statistics::{decode_schema, encode_schema};
 use crate::{Cached, Catalog, Transaction, values};
 
@@ -62,13 +62,14 @@ impl Catalog {
     /// Fails with [`SqlState::DUPLICATE_TABLE`] if the name is a table's, or a view's that it is not
     /// told to `replace`.
     pub fn create_view(&self, view: &View, replace: bool) -> Result<()> {
+        let seen = self.contents()?;
         let read: Vec<_> = view.reads.keys().cloned().collect();
-        let all_exist = move |now: &Contents| {
-            let gone = read.iter().find(|name| now.meaning(name) == Meaning::Nothing);
-            gone.map_or(Ok(()), |name| Err(conflict(name)))
+        let are_as_seen = move |now: &Contents| {
+            let changed = read.iter().find(|name| !reads_alike(name, &seen, now));
+            changed.map_or(Ok(()), |name| Err(conflict(name)))
         };
         self.edit([
-            Edit::Require(Box::new(all_exist)),
+            Edit::Require(Box::new(are_as_seen)),
             Edit::CreateView { view: view.clone(), replace },
         ])
     }
@@ -99,6 +100,18 @@ impl Catalog {
         let names = names.filter(|name| !if_exists || views.contains_key(*name));
         self.edit(names.map(|name| Edit::DropView { name: name.clone(), if_exists }))
     }
+}
+
+/// Whether `name` is still the same table, or a relation with the same columns.
+fn reads_alike(name: &str, then: &Contents, now: &Contents) -> bool {
+    let id = |all: &Contents| all.tables.get(name).map(|table| table.id);
+    let columns = |all: &Contents| {
+        let of_table = all.tables.get(name).map(|table| &table.definition.schema);
+        let fields = of_table.or(all.views.get(name).map(|view| &view.schema))?.fields().iter();
+        Some(fields.map(|it| (it.name().clone(), it.data_type().clone())).collect::<Vec<_>>())
+    };
+    id(now).is_some_and(|it| Some(it) == id(then))
+        || columns(now).is_some_and(|it| Some(it) == columns(then))
 }
 
 /// Turns the rows of the views `before` into those of the views `after`.
