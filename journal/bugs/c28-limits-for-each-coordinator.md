@@ -7,4 +7,6 @@ whose `pg_stat_activity` already lists the first two.
 
 **Tests.** `test_c28_…` in `tests/bugs/test_admitted.py`, expected to fail.
 
-**Tried.** Nothing.
+**Why it stays.** The others' counts could come with their news. But a coordinator that has died is believed until its lease
+ends, so a user who is near a limit would be refused just when their sessions and answers move to another. That would fail
+statements that go on today. The limits guard each coordinator's own memory and sockets, and do that as they are.
