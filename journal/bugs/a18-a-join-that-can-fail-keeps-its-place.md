@@ -13,4 +13,4 @@ raised in the written place.
 
 **Cost.** The table of such a key is scanned twice. A condition that is no key is computed twice for the rows that pass.
 
-**Left.** A key still waits in joins that read an aggregate, a window or a limit, and so does a third such key.
+**Left.** [a20](a20-a-key-that-can-fail-waits-beside-an-aggregate.md).

@@ -13,4 +13,5 @@ and raise their error only if they meet a row. Conditions that cannot fail are t
 
 **Cost.** A join on a quotient, or on a number read from text, scans that table twice.
 
-**Left.** Where PostgreSQL's own plan decides whether it meets a failing row, ours can decide otherwise.
+**Not a bug.** Where PostgreSQL's own plan decides whether it meets a failing row, there is no one right outcome, and ours can
+differ from the plan that it happens to choose. The rows of an answer never do.

@@ -11,3 +11,7 @@ failed `make_date`, casts, the subquery's own conditions, and the items of a der
 
 **Cost.** A column of errors beside each such value, and a `max` of it beside each such aggregate. A subquery's condition that
 can fail is computed twice for the rows that pass, and no row group is skipped by it.
+
+**Second try.** A subquery with a sort or an `unnest` still failed on rows that nobody asked for. The error now passes both,
+as in x21. The kinds of [x24](x24-some-expressions-of-a-view-meet-hidden-rows.md) are computed for all rows, as in PostgreSQL
+where it does not run the subquery for each outer row.

@@ -13,5 +13,6 @@ windows, and is raised only for a row that the view would show.
 **Cost.** Below a join of such a view, a condition that can fail is computed twice for the rows that pass, and no row group
 is skipped by it.
 
-**Left.** No error passes a sort, a limit or `unnest`, or the key of a join with an aggregate. What the view computes before
-those can still fail on a row that it drops after them.
+**Second try.** No error passed a sort, a limit or `unnest`, or the key of a join with an aggregate, so those views still
+failed on a hidden row. Now they do pass, and such a join is copied for the rows whose key fails, aggregate and all. What is
+left is [x24](x24-some-expressions-of-a-view-meet-hidden-rows.md).

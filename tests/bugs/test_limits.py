@@ -289,8 +289,25 @@ ALLOWED = "(SELECT department FROM staff WHERE id = 1) allowed"
             JOIN {ALLOWED} ON allowed.department = s.department""",
         f"""SELECT s.id FROM staff s LEFT JOIN staff b ON b.id = s.id AND 1 / (s.id - 2) < b.id
             JOIN {ALLOWED} ON allowed.department = s.department""",
+        f"""SELECT id FROM (SELECT * FROM staff ORDER BY {RISKY}) s
+            JOIN {ALLOWED} USING (department)""",
+        f"""SELECT id FROM (SELECT * FROM staff WHERE {RISKY} <> 0 ORDER BY name) s
+            JOIN {ALLOWED} USING (department)""",
+        f"SELECT id + 0 * ({RISKY}) AS id FROM staff ORDER BY department <> 1, name LIMIT 3",
+        f"""SELECT id + 0 * x AS id FROM (SELECT *, {RISKY} AS x FROM staff ORDER BY id LIMIT 8) s
+            WHERE department = 1""",
+        f"""SELECT id FROM (SELECT id, department, unnest(ARRAY[{RISKY}]) AS x FROM staff) s
+            JOIN {ALLOWED} USING (department) WHERE x <> 0""",
+        f"""SELECT id FROM staff JOIN {ALLOWED} USING (department),
+            unnest(tags) AS tag WHERE {RISKY} <> tag""",
+        f"""SELECT s.id FROM staff s JOIN (SELECT min(id) AS id FROM staff GROUP BY department) b
+            ON 0 * s.id / (s.salary - 2000) + 1 = b.id
+            JOIN {ALLOWED} ON allowed.department = s.department""",
     ],
-    ids=["conditions", "join", "subquery", "item", "aggregate", "key", "outer join"],
+    ids=[
+        *["conditions", "join", "subquery", "item", "aggregate", "key", "outer join", "sort key"],
+        *["sorted", "top", "limit", "list", "unnested", "key of groups"],
+    ],
 )
 def test_x21_nor_does_it_if_something_else_hides_the_row(tmp_path, view):
     with (
@@ -313,6 +330,33 @@ def test_x21_a_views_own_expression_does_not_fail_on_a_hidden_row(tmp_path):
     ):
         test_security.grant_view(root, "v", view)
         assert test_security.values(ada, "SELECT id FROM v") == test_security.SHOWN
+
+
+@known_issue("a few kinds of a view's own expressions can still fail on a row that it hides")
+@pytest.mark.parametrize(
+    "view",
+    [
+        f"""SELECT s.id FROM (SELECT *, 0 * ({RISKY}) + 1 AS k FROM staff) s
+            JOIN staff b ON s.k = b.id JOIN {ALLOWED} ON allowed.department = s.department""",
+        f"""SELECT id + 0 * x AS id FROM (SELECT id, department, sum({RISKY}) AS x FROM staff
+            GROUP BY ROLLUP ((id, department))) s JOIN {ALLOWED} USING (department)""",
+        f"SELECT id FROM staff WHERE {RISKY} <> 0 ORDER BY department <> 1 LIMIT 3",
+    ],
+    ids=["item as a key", "grouping sets", "condition below a limit"],
+)
+def test_x24_no_expression_of_a_view_fails_on_a_hidden_row(tmp_path, view):
+    test_x21_nor_does_it_if_something_else_hides_the_row(tmp_path, view)
+
+
+@known_issue("beside an aggregate, a join whose key can raise an error keeps its written place")
+def test_a20_a_selective_join_that_can_fail_goes_first_beside_an_aggregate(cluster):
+    for name in ["a20_a", "a20_b"]:
+        numbers = "SELECT n, n % 10 + 1 AS k FROM generate_series(1, 10000) g(n)"
+        run(cluster, f"CREATE TABLE {name} AS {numbers}")
+    sql = """EXPLAIN SELECT sum(b.n) FROM a20_a a, a20_b b, (SELECT max(n) AS most FROM a20_a) c
+        WHERE a.k = b.k AND a.n / a.k = c.most"""
+    joins = [line for (line,) in run(cluster, sql) if "Join" in line]
+    assert "b.k" in joins[0]
 
 
 def test_a18_a_selective_join_that_can_fail_goes_before_one_that_explodes(cluster):

@@ -635,6 +635,11 @@ UNASKED = {
     "member": f"SELECT id FROM t WHERE id NOT IN (SELECT {FAILS} FROM u WHERE u.id = {{}})",
     "groups": f"SELECT x FROM t, LATERAL (SELECT DISTINCT {FAILS} AS x FROM u WHERE u.id = {{}}) z",
     "derived": f"SELECT x FROM t JOIN (SELECT id, {FAILS} AS x FROM u) u ON u.id = {{}}",
+    "list": f"""SELECT x FROM t,
+        LATERAL (SELECT unnest(ARRAY[{FAILS}]) x FROM u WHERE u.id = {{}}) z""",
+    "sorted": f"SELECT ARRAY(SELECT u.id FROM u WHERE u.id = {{}} ORDER BY {FAILS}) FROM t",
+    "unnested": f"""SELECT (SELECT sum(x) FROM u, unnest(ARRAY[1, u.id]) x
+        WHERE {FAILS} > 0 AND u.id = {{}}) FROM t""",
 }
 
 

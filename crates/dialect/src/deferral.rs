@@ -11,6 +11,7 @@
 
 mod groups;
 mod joins;
+mod rows;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -18,11 +19,10 @@ use std::sync::Arc;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction_owned;
-use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Sort, Union, lit, when};
+use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Union, lit, when};
 
 use crate::algebra::{
-    columns, contains, extend, filter, inline, map_inputs, mentions, named, project, reads_only,
-    refresh, replace, take, union,
+    columns, extend, filter, map_inputs, mentions, named, project, reads_only, replace, take, union,
 };
 use crate::barrier::hidden_view;
 use crate::functions::{Attempt, CHECKED, FIRST_PRESENT};
@@ -169,7 +169,7 @@ impl Deferral {
     #[recursive::recursive]
     fn node(&mut self, plan: LogicalPlan, place: &Place) -> Result<Deferred> {
         if !place.is_split
-            && let Some(split) = joins::split_keys(&plan, self.can_fail)?
+            && let Some(split) = joins::split_keys(&plan, self.can_fail, place.is_hidden)?
         {
             return self.node(split, &Place { is_split: true, ..place.clone() });
         }
@@ -211,7 +211,8 @@ impl Deferral {
             LogicalPlan::Join(ref node) => self.join(node.clone(), &place.reading(&plan)),
             LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) => self.calls(plan, place),
             LogicalPlan::Sort(node) => self.sort(node, place),
-            LogicalPlan::Limit(_) => self.closed(plan, &Place { is_ordered: true, ..place.anew() }),
+            LogicalPlan::Limit(node) => self.limit(node, place),
+            LogicalPlan::Unnest(node) => self.unnest(node, place),
             _ => self.closed(plan, &place.anew()),
         }
     }
@@ -375,22 +376,6 @@ impl Deferral {
             project(input.plan.clone(), exprs.collect()).map(Arc::new)
         });
         Ok(Deferred { plan: union(conformed.collect::<Result<_>>()?, &names)?, values, rows })
-    }
-
-    /// The keys are computed, and raise their errors, even if nothing looks at the order.
-    fn sort(&mut self, mut node: Sort, place: &Place) -> Result<Deferred> {
-        let can_fail = |key: &&Expr| match &*node.input {
-            LogicalPlan::Projection(select) => inline((*key).clone(), &select.schema, &select.expr)
-                .is_ok_and(|it| self.can_defer(&it, select.input.schema())),
-            other => self.can_defer(key, other.schema()),
-        };
-        let keys = node.expr.iter().map(|key| &key.expr).filter(|_| !place.is_ordered);
-        let keys = keys.filter(|key| !contains(key, Expr::is_volatile_node)).filter(can_fail);
-        let checks = keys.map(|key| key.clone().is_null().is_not_null()).collect();
-        let below =
-            Place { used: place.reading(&LogicalPlan::Sort(node.clone())).used, ..place.anew() };
-        node.input = Arc::new(filter(self.settled(take(node.input), &below)?, checks));
-        Ok(refresh(LogicalPlan::Sort(node))?.into())
     }
 }
 

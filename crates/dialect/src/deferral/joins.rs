@@ -123,17 +123,20 @@ fn has_join(plan: &LogicalPlan) -> bool {
 }
 
 /// A tree of joins, as the union of copies in none of which a key can fail. `None` if it has no such key,
-/// or if it is more than joins of tables, which would be too dear to start twice.
-pub fn split_keys(tree: &LogicalPlan, can_fail: CanFail) -> Result<Option<LogicalPlan>> {
+/// or if it is more than joins of tables, which is too dear to start twice unless its rows are hidden.
+pub fn split_keys(
+    tree: &LogicalPlan,
+    can_fail: CanFail,
+    is_hidden: bool,
+) -> Result<Option<LogicalPlan>> {
     let mut top = tree;
     while let LogicalPlan::Filter(node) = top {
         top = &node.input;
     }
-    let is_dear = |node: &LogicalPlan| {
-        matches!(
-            node,
-            LogicalPlan::Aggregate(_) | LogicalPlan::RecursiveQuery(_) | LogicalPlan::Unnest(_)
-        ) || computed_once(node).is_some()
+    let is_dear = |node: &LogicalPlan| match node {
+        LogicalPlan::Aggregate(_) | LogicalPlan::Unnest(_) => !is_hidden,
+        LogicalPlan::RecursiveQuery(_) => true,
+        _ => computed_once(node).is_some(),
     };
     if !matches!(top, LogicalPlan::Join(_)) || any_node(tree, is_dear) {
         return Ok(None);
