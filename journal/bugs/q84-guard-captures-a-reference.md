@@ -1,11 +1,14 @@
-# q84: a guarded subquery's own reference is taken for an outer one (open)
+# q84: a guard inside a subquery read the wrong table
 
-**How it shows.** `coalesce(a, (SELECT count(*) FROM u t JOIN LATERAL generate_series(1, t.b) …)) FROM t` is wrong, and the subquery
-alone is right. The fuzzer of statements found it once in 50,000. Another alias for the inner table avoids it.
+**How it showed.** `coalesce(a, (SELECT count(*) FROM u t JOIN LATERAL generate_series(1, t.b) …)) FROM t` was wrong, and the subquery
+alone was right. The fuzzer of statements found it once in 50,000.
 
-**Cause, not confirmed.** `guards.rs` finds a subquery's outer references by their names. The binder numbers its tables only if a
-reference passes a table of its name, and not if one of that name lies further out.
+**Cause.** The guard `t.a IS NULL` is repeated around whatever the subquery computes from an outer row. The `LATERAL` item's own
+reference was taken for such, and there `t` is the inner table.
 
-**To try.** Have `refer` in `bind/scope.rs` set `is_captured` in that case too.
+**Fix.** `guards.rs` knows which tables lie to the left of a `LATERAL` item. A reference to those needs no guard, and a condition
+that they would capture is not repeated there. To number the tables in the binder would not have reached a view or a `WITH` query.
 
 **Test.** `test_q84_…` in `tests/bugs/test_statements.py`.
+
+**Cost.** None.

@@ -194,11 +194,21 @@ def test_q80_a_key_can_repeat_a_subquery_that_has_a_with(agree):
     agree(f"SELECT {key}, count(*) FROM t GROUP BY {key} ORDER BY 1")
 
 
-@known_issue("under coalesce, a LATERAL in a subquery can read an outer table of its alias")
-def test_q84_a_guarded_subquery_keeps_its_own_references(agree):
-    agree("""SELECT id, coalesce(a, (SELECT count(*) FROM u t
-            JOIN LATERAL generate_series(1, least(t.b, 3)) z (c) ON t.b = z.c))
-        FROM t ORDER BY id""")
+SERIES_OF_T = "u t JOIN LATERAL generate_series(1, least(t.b, 3)) z (c) ON t.b = z.c"
+
+
+@cases(
+    inside=f"SELECT id, coalesce(a, (SELECT count(*) FROM {SERIES_OF_T})) FROM t ORDER BY id",
+    with_query=f"""WITH w AS (SELECT c FROM {SERIES_OF_T})
+        SELECT id, CASE WHEN b > 10 THEN (SELECT count(*) FROM w) END FROM t ORDER BY id""",
+    view=f"""CREATE VIEW q84 AS SELECT c FROM {SERIES_OF_T};
+        SELECT id FROM t WHERE a IS NOT NULL OR EXISTS (SELECT FROM q84 WHERE c = 2) ORDER BY id""",
+    both="""SELECT t.id, CASE WHEN t.b > 10 AND x.a <> 7 THEN (SELECT sum(y)
+            FROM u t, unnest(ARRAY[t.b + 10 / (7 - x.a)]) y) END
+        FROM t, u x ORDER BY 1, 2""",
+)
+def test_q84_a_guarded_subquery_keeps_its_own_references(agree, sql):
+    agree(sql)
 
 
 @known_issue("a column that USING shares with an INTERSECT can have the wrong integer type")

@@ -5,7 +5,7 @@
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, DFSchemaRef, Result};
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan, Operator, lit, when};
 
 use crate::algebra::{
@@ -13,7 +13,7 @@ use crate::algebra::{
 };
 use crate::functions::{ROW, is_division};
 use crate::pushdown::cannot_fail;
-use crate::subquery::{is_outer, is_subquery};
+use crate::subquery::{is_outer, is_subquery, may_be_lateral, reference_to};
 use crate::typing::input_schema;
 
 /// An aggregate's arguments are evaluated for all rows, and only then filtered.
@@ -184,20 +184,45 @@ impl Guards<'_> {
         if let Some(operand) = operand {
             **operand = protected(std::mem::take(operand), &guard, Expr::any_column_refs)?;
         }
-        let from_within = replace(guard, |part| {
-            let column = part.try_as_col()?;
-            let field = self.schema.qualified_field_from_column(column).ok()?.1.as_ref().clone();
-            Some(Expr::OuterReferenceColumn(field.with_nullable(true).into(), column.clone()))
-        })?;
-        let plan = take(std::mem::take(&mut subquery.subquery)).transform_up(|node| {
-            if !mentions(&node, is_outer) {
-                return Ok(Transformed::no(node));
-            }
-            let protect = |expr| protected(expr, &from_within, |it| contains(it, is_outer));
-            refresh(map_exprs(node, protect)?).map(Transformed::yes)
-        });
-        subquery.subquery = plan?.data.into();
+        let from_within = |condition: &Expr| {
+            replace(condition.clone(), |part| {
+                let column = part.try_as_col()?;
+                let field = self.schema.qualified_field_from_column(column).ok()?.1.as_ref().clone();
+                Some(Expr::OuterReferenceColumn(field.with_nullable(true).into(), column.clone()))
+            })
+        };
+        let conditions = self.conditions.iter().map(from_within).collect::<Result<Vec<_>>>()?;
+        let plan = take(std::mem::take(&mut subquery.subquery));
+        subquery.subquery = protect_plan(plan, &conditions, &[])?.into();
         Ok(expr)
+    }
+}
+
+/// Guards what a subquery computes from the outer row. Inside a `LATERAL` item of the subquery, a
+/// reference means first of all one of the `nearer` tables, to the left of that item.
+#[recursive::recursive]
+fn protect_plan(
+    plan: LogicalPlan,
+    conditions: &[Expr],
+    nearer: &[DFSchemaRef],
+) -> Result<LogicalPlan> {
+    let plan = match plan {
+        LogicalPlan::Join(mut join) if may_be_lateral(&join, 1) => {
+            let beside = [nearer, &[join.left.schema().clone()]].concat();
+            join.left = protect_plan(take(join.left), conditions, nearer)?.into();
+            join.right = protect_plan(take(join.right), conditions, &beside)?.into();
+            LogicalPlan::Join(join)
+        }
+        other => map_inputs(other, |input| protect_plan(input, conditions, nearer))?,
+    };
+    let is_near = |part: &Expr| nearer.iter().any(|table| reference_to(part, table).is_some());
+    let leaves = |part: &Expr| is_outer(part) && !is_near(part);
+    let in_reach = conditions.iter().filter(|it| !contains(it, is_near));
+    match mentions(&plan, leaves).then(|| balanced(in_reach.cloned().collect(), Expr::and)) {
+        Some(Some(guard)) => {
+            refresh(map_exprs(plan, |expr| protected(expr, &guard, |it| contains(it, leaves)))?)
+        }
+        _ => Ok(plan),
     }
 }
 

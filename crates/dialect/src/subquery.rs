@@ -414,7 +414,7 @@ pub fn is_outer(expr: &Expr) -> bool {
 }
 
 /// The column of `schema` that `expr` is an outer reference to.
-fn reference_to<'a>(expr: &'a Expr, schema: &DFSchema) -> Option<&'a Column> {
+pub fn reference_to<'a>(expr: &'a Expr, schema: &DFSchema) -> Option<&'a Column> {
     match expr {
         Expr::OuterReferenceColumn(_, column) if schema.has_column(column) => Some(column),
         _ => None,
