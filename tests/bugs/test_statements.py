@@ -211,10 +211,20 @@ def test_q84_a_guarded_subquery_keeps_its_own_references(agree, sql):
     agree(sql)
 
 
-@known_issue("a column that USING shares with an INTERSECT can have the wrong integer type")
-def test_q85_a_column_that_is_shared_with_an_intersection_has_the_type_of_both(agree):
-    agree("""SELECT sum(a) / 2 FROM u
-        JOIN (SELECT a FROM t INTERSECT ALL SELECT 1::bigint) z USING (a)""")
+@cases(
+    intersect="""SELECT sum(a) / 2 FROM u
+        JOIN (SELECT a FROM t INTERSECT ALL SELECT 1::bigint) z USING (a)""",
+    difference="""SELECT sum(a) / 2 FROM u
+        LEFT JOIN (SELECT a FROM t EXCEPT SELECT 2::bigint) z USING (a)""",
+    outer="""SELECT (SELECT sum(b) / 2 FROM unnest(ARRAY[x]) z (b) LEFT JOIN u USING (b))
+        FROM (VALUES (1), (7)) v (x) ORDER BY 1""",
+    nested="""SELECT (SELECT (SELECT sum(b) / 2 FROM u JOIN (SELECT y AS b) z USING (b))
+        FROM (SELECT x + 0 AS y) w) FROM (VALUES (1), (7)) v (x) ORDER BY 1""",
+    lateral="""SELECT sum(b) / 2 FROM (VALUES (1), (20)) v (x),
+        u JOIN LATERAL (SELECT x AS b) z USING (b)""",
+)
+def test_q85_a_shared_column_has_the_final_type_of_both_sides(agree, sql):
+    agree(sql)
 
 
 @known_issue("a numeric column that CREATE TABLE AS made with EXCEPT or INTERSECT rounds new rows")

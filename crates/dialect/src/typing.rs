@@ -48,6 +48,7 @@ use crate::functions::{NAMED_CAST, OF_KIND, PROVISIONAL, UNTYPED, failure};
 use crate::local_time::{is_instant, read_instants};
 use crate::simplify::Simplifier;
 use crate::subquery::{is_outer, is_subquery, may_be_lateral};
+use crate::with::may_be_correlated;
 
 pub fn resolve(plan: LogicalPlan, simplifier: &Simplifier) -> Result<LogicalPlan> {
     let mut typing = Typing { keeps_zeros: zeros::can_show(&plan), ..Typing::new(simplifier) };
@@ -71,11 +72,14 @@ pub fn type_of_constant(constant: Expr) -> Result<DataType> {
     Typing::new(&simplifier).expr(constant, &schema)?.get_type(&schema)
 }
 
-/// The type that a column of a plan as written will have, as far as that can be told by itself.
+/// The type that a column of a plan as written will have. Its outer references mean the `enclosing`
+/// rows, which are listed from the outermost.
 #[recursive::recursive]
-pub fn final_type(plan: &LogicalPlan, column: &Column) -> Result<DataType> {
+pub fn final_type(plan: &LogicalPlan, column: &Column, enclosing: &[Arc<LogicalPlan>]) -> Result<DataType> {
     let at = plan.schema().index_of_column(column)?;
     let source = match plan {
+        // `INTERSECT` and `EXCEPT` have the types of both sides.
+        LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => None,
         // The types of a `LATERAL` item depend on the rows to its left.
         LogicalPlan::Join(join)
             if join.right.schema().has_column(column)
@@ -96,16 +100,28 @@ pub fn final_type(plan: &LogicalPlan, column: &Column) -> Result<DataType> {
         _ => None,
     };
     if let Some((input, column)) = source {
-        return final_type(input, &column);
+        return final_type(input, &column, enclosing);
     }
-    let simplifier =
-        Simplifier::new(Arc::default(), pivotwell_calendar::Zone::UTC, Default::default());
     // Positions can change, since `grouping()` takes the id of the set away.
-    let typed = resolve(plan.clone(), &simplifier).ok();
+    let typed = typed_within(plan, enclosing).ok();
     let field = typed
         .as_ref()
         .and_then(|it| it.schema().maybe_index_of_column(column).map(|at| it.schema().field(at)));
     Ok(field.unwrap_or(plan.schema().field(at)).data_type().clone())
+}
+
+fn typed_within(plan: &LogicalPlan, enclosing: &[Arc<LogicalPlan>]) -> Result<LogicalPlan> {
+    let simplifier =
+        Simplifier::new(Arc::default(), pivotwell_calendar::Zone::UTC, Default::default());
+    let mut typing = Typing::new(&simplifier);
+    if !enclosing.is_empty() && may_be_correlated(plan) {
+        typing.subqueries = 1;
+        for rows in enclosing {
+            let typed = typing.plan(rows.as_ref().clone())?;
+            typing.scopes.push(typed.schema().clone());
+        }
+    }
+    typing.plan(plan.clone())
 }
 
 /// The columns that a node's expressions can read.

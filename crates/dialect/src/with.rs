@@ -106,7 +106,7 @@ fn reconcile_subqueries_of_step(plan: LogicalPlan) -> Result<Transformed<Logical
     Ok(Transformed::yes(LogicalPlan::RecursiveQuery(recursion)))
 }
 
-fn may_be_correlated(plan: &LogicalPlan) -> bool {
+pub fn may_be_correlated(plan: &LogicalPlan) -> bool {
     let search = plan.apply_with_subqueries(|node| {
         Ok(if node.contains_outer_reference() {
             TreeNodeRecursion::Stop

@@ -30,7 +30,7 @@ pub struct Relation {
 
 impl Relation {
     pub fn of(plan: LogicalPlan) -> Self {
-        Self { scope: Scope::of(plan.schema()), plan }
+        Self { scope: Scope::of(&plan), plan }
     }
 
     /// `SELECT *`.
@@ -110,7 +110,7 @@ impl Binder<'_> {
                 shared.map(|it| Ident::with_quote('"', &it.name)).collect()
             }
         };
-        self.join_using(left, kind, right, &shared)
+        self.join_using(left, kind, right, &shared, before)
     }
 
     fn join_on(
@@ -136,7 +136,9 @@ impl Binder<'_> {
         kind: JoinType,
         right: Relation,
         names: &[Ident],
+        before: &[&Scope],
     ) -> Result<Relation> {
+        let enclosing = self.enclosing_rows(before);
         let key = |side: &Relation, name: &Ident| match side.scope.column(name)? {
             Some(entry) => Ok(entry.column.clone()),
             None => Err(side.scope.unknown(std::slice::from_ref(name))),
@@ -149,7 +151,7 @@ impl Binder<'_> {
             }
             equalities.push(Expr::from(own.clone()).eq(other.clone().into()));
             let tables = [&own, &other].map(|it| it.relation.as_ref().map_or("", |it| it.table()));
-            let value = merged(kind, [(&left.plan, &own), (&right.plan, &other)])?;
+            let value = merged(kind, [(&left.plan, &own), (&right.plan, &other)], &enclosing)?;
             shared.push((folded(name), tables.join(" and "), value));
             keys.extend([own, other]);
         }
@@ -170,7 +172,7 @@ impl Binder<'_> {
             let field = plan.schema().field_from_column(&column)?.clone();
             scope.columns.insert(at, Entry { name, column, field });
         }
-        scope.schema = plan.schema().clone();
+        scope.read(&plan);
         Ok(Relation { plan, scope })
     }
 
@@ -313,12 +315,12 @@ fn joined(left: Relation, kind: JoinType, right: Relation, on: Vec<Expr>) -> Res
         JoinType::RightSemi | JoinType::RightAnti => scope = right.scope,
         _ => scope.extend(right.scope),
     }
-    scope.schema = plan.schema().clone();
+    scope.read(&plan);
     Ok(Relation { plan, scope })
 }
 
 /// The value of a shared column. It is one side's own column if that has the type of both.
-fn merged(kind: JoinType, sides: [(&LogicalPlan, &Column); 2]) -> Result<Expr> {
+fn merged(kind: JoinType, sides: [(&LogicalPlan, &Column); 2], enclosing: &[Arc<LogicalPlan>]) -> Result<Expr> {
     let [left, right] = sides.map(|(_, key)| Expr::from(key.clone()));
     if kind == JoinType::Full {
         let field = sides[0].0.schema().field_from_column(sides[0].1)?;
@@ -327,7 +329,7 @@ fn merged(kind: JoinType, sides: [(&LogicalPlan, &Column); 2]) -> Result<Expr> {
             .fold(COALESCE.call(vec![left, right]), |it, own| super::kinds::mark(it, own.name())));
     }
     let both = join(sides[0].0.clone(), JoinType::Inner, sides[1].0.clone(), vec![])?;
-    let [first, second] = sides.map(|(_, key)| final_type(&both, key));
+    let [first, second] = sides.map(|(_, key)| final_type(&both, key, enclosing));
     let (first, second) = (first?, second?);
     let common = common_type(&first, &second).filter(|it| is_number(it) || it.is_temporal());
     let suffices =

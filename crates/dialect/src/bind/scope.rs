@@ -7,7 +7,7 @@ use datafusion::common::{
     Column, DFSchema, DFSchemaRef, DataFusionError, ExprSchema, Result, SchemaError, Span,
     TableReference,
 };
-use datafusion::logical_expr::{Expr, ExprSchemable};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use datafusion::sql::sqlparser::ast::Ident;
 use pivotwell_protocol::{Error, SqlState};
 
@@ -29,6 +29,8 @@ pub struct Scope {
     pub aliases: Vec<(String, Expr)>,
     /// Of the rows that its expressions read.
     pub schema: DFSchemaRef,
+    /// The plans of those rows. A later one can read the earlier ones, if it is `LATERAL`.
+    pub rows: Vec<Arc<LogicalPlan>>,
     /// The aggregates of those rows that its subqueries hold, and the columns by which they read them.
     pub inner_aggregates: Vec<(Expr, Column)>,
 }
@@ -43,12 +45,13 @@ pub struct Entry {
 
 impl Default for Scope {
     fn default() -> Self {
-        let (columns, tables, functions, aliases, inner_aggregates) = Default::default();
+        let (columns, tables, functions, aliases, rows, inner_aggregates) = Default::default();
         Self {
             columns,
             tables,
             functions,
             aliases,
+            rows,
             inner_aggregates,
             schema: Arc::new(DFSchema::empty()),
         }
@@ -57,9 +60,10 @@ impl Default for Scope {
 
 impl Scope {
     /// The columns of a plan, in tables that are named as the plan names them.
-    pub fn of(schema: &DFSchemaRef) -> Self {
-        let mut scope = Self { schema: schema.clone(), ..Self::default() };
-        for (table, field) in schema.iter() {
+    pub fn of(plan: &LogicalPlan) -> Self {
+        let mut scope = Self::default();
+        scope.read(plan);
+        for (table, field) in plan.schema().iter() {
             let (name, column) = (unnumbered(field.name()).into(), Column::from((table, field)));
             let entry = Entry { name, column, field: field.clone() };
             match scope.tables.iter_mut().find(|(known, _)| Some(known) == table) {
@@ -71,7 +75,13 @@ impl Scope {
         scope
     }
 
+    /// From now on its names mean columns of this plan.
+    pub fn read(&mut self, plan: &LogicalPlan) {
+        (self.schema, self.rows) = (plan.schema().clone(), vec![Arc::new(plan.clone())]);
+    }
+
     pub fn extend(&mut self, other: Self) {
+        self.rows.extend(other.rows);
         self.columns.extend(other.columns);
         self.tables.extend(other.tables);
         self.functions.extend(other.functions);
@@ -140,6 +150,12 @@ fn located(mut column: Column, names: &[Ident]) -> Column {
 impl Binder<'_> {
     pub(super) fn own_scope(&self) -> Result<&Scope> {
         self.scopes.last().ok_or_else(|| raise(Error::internal("an expression has no scope")))
+    }
+
+    /// The rows that an outer reference can mean, outermost first.
+    pub(super) fn enclosing_rows(&self, before: &[&Scope]) -> Vec<Arc<LogicalPlan>> {
+        let scopes = self.scopes.iter().chain(before.iter().copied());
+        scopes.flat_map(|scope| scope.rows.iter().cloned()).collect()
     }
 
     /// What a dotted name begins with, and the names after that, which are fields of a struct.
