@@ -176,10 +176,17 @@ def test_q82_a_column_that_is_shared_with_a_lateral_item_keeps_its_type(agree):
         LEFT JOIN LATERAL (VALUES (x.c + 1), (9)) z (c) USING (c)""")
 
 
-@known_issue("two equal keys of grouping sets are taken for one if one is written out")
-def test_q83_an_equal_key_that_is_written_out_is_the_first_item(agree):
-    agree("""SELECT id + a, id + a, count(*) FROM u GROUP BY GROUPING SETS ((id + a, 2), (2))
-        ORDER BY 1, 2, 3""")
+@cases(
+    written="id + a, id + a, count(*) FROM u GROUP BY GROUPING SETS ((id + a, 2), (2))",
+    column="a, a, count(*) FROM u GROUP BY ROLLUP (2, a)",
+    alias="a AS p, a, count(*) FROM u GROUP BY p, ROLLUP (a)",
+    grouping="id + a, id + a, grouping(id + a, id + a) FROM u GROUP BY CUBE (id + a, 2)",
+    idle_cast="a + id, a + id::int, count(*) FROM u GROUP BY ROLLUP (a + id, a + id::int)",
+    of_constant="a + 1::int, a + 1, count(*) FROM u GROUP BY CUBE (1, a + 1)",
+    wider_cast="a + id, a + id::bigint, count(*) FROM u GROUP BY ROLLUP (1, a + id::bigint)",
+)
+def test_q83_an_equal_key_that_is_written_out_is_the_first_item(agree, sql):
+    agree(f"SELECT {sql} ORDER BY 1, 2, 3")
 
 
 @known_issue("GROUP BY a primary key does not let the table's other columns be selected")

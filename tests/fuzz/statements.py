@@ -333,8 +333,7 @@ class MoreClauses(Statements):
 
     def grouped(self, outer: list[str], depth: int) -> tuple[str, list[str]]:
         rows, own = self.tables([], depth)
-        # Two keys that are equal, or differ by an idle cast, are q83.
-        x, y = (f"{self.pick(own)} {sign} {self.value(own, 1)}" for sign in "+-")
+        x, y = (f"{self.pick(own)} + {self.value(own, 1)}" for _ in range(2))
         p, q = self.pick([x, "1"]), self.pick([y, "2"])
         sets = [f"{p}, {q}", f"ROLLUP ({p}, {q})", f"CUBE ({p}, {q})", f"{p}, ROLLUP ({q})"]
         sets += [f"GROUPING SETS (({p}, {q}), ({q}), ())"]

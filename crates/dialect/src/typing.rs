@@ -29,7 +29,7 @@ use datafusion::common::{
     Column, DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue, TableReference, not_impl_err,
     unqualified_field_not_found,
 };
-use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::expr::{Cast, WindowFunction};
 use datafusion::logical_expr::{
     Distinct, Expr, ExprSchemable, Join, Limit, LogicalPlan, Operator, Subquery, binary_expr, lit,
 };
@@ -43,7 +43,7 @@ pub use self::order::keep as keep_order;
 pub use self::parameters::ParameterTypes;
 pub use self::text::{with_own_spaces, with_spaces};
 pub use self::unify::common_type;
-use crate::algebra::{any_node, columns, contains, map_exprs, map_inputs, project, refresh, take};
+use crate::algebra::{any_node, columns, contains, map_exprs, map_inputs, named, project, refresh, take};
 use crate::functions::{NAMED_CAST, OF_KIND, PROVISIONAL, UNTYPED, failure};
 use crate::local_time::{is_instant, read_instants};
 use crate::simplify::Simplifier;
@@ -108,6 +108,25 @@ pub fn final_type(plan: &LogicalPlan, column: &Column, enclosing: &[Arc<LogicalP
         .as_ref()
         .and_then(|it| it.schema().maybe_index_of_column(column).map(|at| it.schema().field(at)));
     Ok(field.unwrap_or(plan.schema().field(at)).data_type().clone())
+}
+
+/// `value` without its casts to a type that their operand has anyway. It reads the last of the `rows`.
+pub fn without_idle_casts(value: Expr, rows: &[Arc<LogicalPlan>]) -> Result<Expr> {
+    let Some((own, enclosing)) = rows.split_last() else { return Ok(value) };
+    let type_of = |operand: &Expr| {
+        let name = Column::from_name("operand");
+        let select = project(own.as_ref().clone(), vec![named(operand.clone(), &name)])?;
+        final_type(&select, &name, enclosing)
+    };
+    let is_idle = |node: &Cast| {
+        let to = node.field.data_type();
+        to.is_primitive() && !to.is_decimal() && type_of(&node.expr).is_ok_and(|own| own == *to)
+    };
+    let bare = value.transform_up(|part| match part {
+        Expr::Cast(node) if is_idle(&node) => Ok(Transformed::yes(*node.expr)),
+        other => Ok(Transformed::no(other)),
+    });
+    Ok(bare?.data)
 }
 
 fn typed_within(plan: &LogicalPlan, enclosing: &[Arc<LogicalPlan>]) -> Result<LogicalPlan> {

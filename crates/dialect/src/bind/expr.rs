@@ -23,6 +23,7 @@ use crate::functions::failure;
 use crate::names::{folded, numbered};
 use crate::parse::take;
 use crate::session::is_aggregate;
+use crate::typing::without_idle_casts;
 
 /// The quote around the name of a bound part. No statement can write it.
 const BOUND: char = '\0';
@@ -36,7 +37,11 @@ impl Binder<'_> {
         let row = DFSchema::from_unqualified_fields(fields.into(), HashMap::new())?;
         let planned = self.context.sql_to_expr(written, &row)?.unalias_nested().data;
         let planned = kinds::apply(planned, &row, self.context)?;
-        replace(planned, |part| values.get(&part.try_as_col()?.name).cloned())
+        let bound = replace(planned, |part| values.get(&part.try_as_col()?.name).cloned())?;
+        match self.own_scope()?.has_sets {
+            true => without_idle_casts(bound, &self.enclosing_rows(&[])),
+            false => Ok(bound),
+        }
     }
 
     /// An expression of one row, in a `clause` that has neither groups nor windows.

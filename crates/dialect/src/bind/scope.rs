@@ -31,6 +31,8 @@ pub struct Scope {
     pub schema: DFSchemaRef,
     /// The plans of those rows. A later one can read the earlier ones, if it is `LATERAL`.
     pub rows: Vec<Arc<LogicalPlan>>,
+    /// It has grouping sets, to which it matters which expressions are the same key.
+    pub has_sets: bool,
     /// The aggregates of those rows that its subqueries hold, and the columns by which they read them.
     pub inner_aggregates: Vec<(Expr, Column)>,
 }
@@ -52,6 +54,7 @@ impl Default for Scope {
             functions,
             aliases,
             rows,
+            has_sets: false,
             inner_aggregates,
             schema: Arc::new(DFSchema::empty()),
         }

@@ -1,5 +1,6 @@
 //! The names in one `SELECT`: its items, and the keys of its other clauses that stand for them.
 
+use std::collections::{BTreeSet, HashSet};
 use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::DataType;
@@ -11,6 +12,7 @@ use datafusion::sql::sqlparser::ast::{
     self, Distinct, ExcludeSelectItem, GroupByExpr, Ident, OrderByExpr, Select, SelectItem,
     SelectItemQualifiedWildcardKind, Value, WildcardAdditionalOptions,
 };
+use itertools::Itertools;
 use pivotwell_protocol::SqlState;
 
 use super::draws::Draws;
@@ -68,14 +70,16 @@ impl Binder<'_> {
     }
 
     pub(super) fn select_from(&mut self, rows: Relation, clauses: Clauses) -> Result<LogicalPlan> {
-        let Relation { plan, scope } = rows;
+        let Relation { plan, mut scope } = rows;
+        let keys_of_sets = keys_of_sets(&clauses.group_by);
+        scope.has_sets = !keys_of_sets.is_empty();
         self.within(scope, |binder| {
             let selection = clauses.selection.map(|it| binder.scalar(it, "WHERE")).transpose()?;
             binder.refuse_inner_aggregates()?;
             let mut draws = Draws::default();
             let mut items = binder.items(clauses.items, &mut draws)?;
-            tell_keys_apart(&mut items, &clauses.group_by);
-            binder.scopes.last_mut().into_iter().for_each(|own| own.aliases = items.clone());
+            binder.name_items(&items);
+            binder.tell_keys_apart(&mut items, keys_of_sets)?;
             let group_by = match clauses.group_by {
                 GroupByExpr::Expressions(keys, _) => {
                     keys.into_iter().map(|key| binder.grouping(key)).collect::<Result<_>>()?
@@ -253,11 +257,42 @@ impl Binder<'_> {
             plain => return key(plain),
         }))
     }
+
+    fn name_items(&mut self, items: &[(String, Expr)]) {
+        self.scopes.last_mut().into_iter().for_each(|own| own.aliases = items.to_vec());
+    }
+
+    /// Equal items are two keys if grouping sets name both, so that a set can leave out only one. A key
+    /// that is written out names the first item that equals it.
+    fn tell_keys_apart(&mut self, items: &mut [(String, Expr)], keys: Vec<ast::Expr>) -> Result<()> {
+        if keys.is_empty() || items.iter().map(|(_, value)| value).all_unique() {
+            return Ok(());
+        }
+        let mut named = BTreeSet::new();
+        for key in keys {
+            let value = self.grouping(key.clone())?;
+            named.extend(match unbracketed(&key) {
+                ast::Expr::Identifier(name) if self.own_scope()?.column(name)?.is_none() => {
+                    items.iter().position(|it| it.0 == folded(name))
+                }
+                other if let Ok(position) = other.to_string().parse::<usize>() => Some(position - 1),
+                _ => items.iter().position(|it| it.1 == value),
+            });
+        }
+        let mut earlier = HashSet::new();
+        for at in named {
+            if !earlier.insert(items[at].1.clone()) {
+                items[at].1 = NAMED_CAST.call(vec![items[at].1.clone(), lit(at as i64)]);
+            }
+        }
+        self.name_items(items);
+        Ok(())
+    }
 }
 
-/// Equal items are two keys if grouping sets name both, so that a set can leave out only one.
-fn tell_keys_apart(items: &mut [(String, Expr)], group_by: &GroupByExpr) {
-    let GroupByExpr::Expressions(clause, _) = group_by else { return };
+/// Every key of a `GROUP BY`, if it has grouping sets.
+fn keys_of_sets(group_by: &GroupByExpr) -> Vec<ast::Expr> {
+    let GroupByExpr::Expressions(clause, _) = group_by else { return vec![] };
     let (mut keys, mut has_sets) = (vec![], false);
     for key in clause {
         match key {
@@ -268,21 +303,7 @@ fn tell_keys_apart(items: &mut [(String, Expr)], group_by: &GroupByExpr) {
             plain => keys.push(plain),
         }
     }
-    let mut named: Vec<Expr> = vec![];
-    for (at, (name, value)) in items.iter_mut().enumerate().filter(|_| has_sets) {
-        let names_it = |key: &&ast::Expr| match key {
-            ast::Expr::Identifier(key) => folded(key) == *name,
-            other => other.to_string() == (at + 1).to_string(),
-        };
-        let is_own_name = value.try_as_col().is_some_and(|column| column.name == *name);
-        match keys.iter().any(names_it) {
-            true if named.contains(value) && !is_own_name => {
-                *value = NAMED_CAST.call(vec![std::mem::take(value), lit(at as i64)]);
-            }
-            true => named.push(value.clone()),
-            false => {}
-        }
-    }
+    keys.into_iter().filter(|_| has_sets).unique().cloned().collect()
 }
 
 fn unbracketed(mut expr: &ast::Expr) -> &ast::Expr {
