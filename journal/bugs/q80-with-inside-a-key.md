@@ -1,15 +1,14 @@
-# q80: a key cannot repeat a subquery that has a `WITH` (open)
+# q80: a key could not repeat a subquery that has a `WITH`
 
-**How it shows.** `SELECT a + (WITH w AS (…) SELECT …) … GROUP BY a + (WITH w AS (…) SELECT …)` is 42803, and the like under
-`DISTINCT ON` is 42P10. A position or an alias as the key works. The fuzzer of statements found it, and now draws no recursion
-inside a value.
+**How it showed.** `SELECT a + (WITH w AS (…) SELECT …) … GROUP BY a + (WITH w AS (…) SELECT …)` was 42803, and the like under
+`DISTINCT ON` was 42P10. So it was with a view that has a `WITH`. The fuzzer of statements found it.
 
-**Cause.** Each `WITH` query gets a name that no other has, so the two subqueries differ.
+**Cause.** Each `WITH` query gets a name that no other has, so the two subqueries differed.
 
-**Tried.** Nothing in code. Equal texts could share a name, but then two that read a volatile view would share their rows, and
-that would trade an error for a wrong answer.
+**Fix.** Subqueries of one `SELECT` that were written alike share the first one's plan. Those that call a volatile function or take
+a sample, also in a view, do not, since each must draw its own rows. Such a key must be a position or an alias.
+The fuzzer draws recursion inside a value again.
 
 **Test.** `test_q80_…` in `tests/bugs/test_statements.py`.
 
-**Review of the fuzzer.** It never drew a recursion inside a value in any committed version, so no test became looser. It is blind to
-this bug, and a fix should give its subqueries a depth.
+**Cost.** None.

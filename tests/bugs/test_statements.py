@@ -195,10 +195,22 @@ def test_q79_a_primary_key_decides_the_other_columns(agree):
         SELECT q79.id, name, count(*) FROM q79 JOIN t ON t.a = q79.id GROUP BY q79.id""")
 
 
-@known_issue("a key that repeats a subquery with its own WITH is 42803, unless it is a position")
-def test_q80_a_key_can_repeat_a_subquery_that_has_a_with(agree):
-    key = "a + (WITH w AS (SELECT 1) SELECT * FROM w)"
-    agree(f"SELECT {key}, count(*) FROM t GROUP BY {key} ORDER BY 1")
+@cases(
+    plain="a + (WITH w AS (SELECT 1) SELECT * FROM w)",
+    correlated="(WITH w AS (SELECT b FROM u WHERE u.a = t.a ORDER BY 1 LIMIT 1) SELECT * FROM w)",
+    recursive="""(WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 3)
+        SELECT count(*) FROM r WHERE n <= a)""",
+    view="a IN (SELECT * FROM q80)",
+)
+def test_q80_a_key_can_repeat_a_subquery_that_has_a_with(agree, sql):
+    agree("CREATE OR REPLACE VIEW q80 AS WITH w AS (SELECT a FROM u) SELECT * FROM w")
+    agree(f"SELECT {sql}, count(*) FROM t GROUP BY {sql} ORDER BY 1")
+    agree(f"SELECT DISTINCT ON ({sql}) id FROM t ORDER BY {sql}, id")
+
+
+def test_q80_equal_subqueries_still_draw_their_own_values(agree):
+    drawn = "(WITH w AS (SELECT random()) SELECT * FROM w)"
+    agree(f"SELECT {drawn} = {drawn}")
 
 
 SERIES_OF_T = "u t JOIN LATERAL generate_series(1, least(t.b, 3)) z (c) ON t.b = z.c"

@@ -234,7 +234,7 @@ class MoreClauses(Statements):
         if kind < 0.08:
             items = f"ARRAY[{self.value(outer, 1)}, 2, 1]"
             return f"unnest({items}) WITH ORDINALITY", [name, "ordinality"], f" ({name})"
-        if kind < 0.13 and depth > 0:
+        if kind < 0.13:
             step = f"{self.pick(['UNION', 'UNION ALL'])} SELECT n + 1 FROM r WHERE n < 3"
             seed = "VALUES (1), (2)" if self.reads_no_table else "SELECT id FROM u WHERE id < 3"
             query = f"(WITH RECURSIVE r (n) AS ({seed} {step}) SELECT * FROM r)"

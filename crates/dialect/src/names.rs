@@ -23,9 +23,17 @@ pub fn numbered(name: &str, position: usize) -> String {
     format!("{name}{POSITION_MARK}{position}")
 }
 
+/// The name that was written, however often it has been [`numbered`] since.
+pub fn before_numbers(name: &str) -> &str {
+    let is_number = |&(at, mark): &(usize, &str)| {
+        name[at + mark.len()..].starts_with(|it: char| it.is_ascii_digit())
+    };
+    name.match_indices(POSITION_MARK).find(is_number).map_or(name, |(at, _)| &name[..at])
+}
+
 /// Whether it has the form of a name that is [`numbered`].
 pub fn is_numbered(name: &str) -> bool {
-    name.split(POSITION_MARK).skip(1).any(|rest| rest.starts_with(|it: char| it.is_ascii_digit()))
+    before_numbers(name) != name
 }
 
 /// As in PostgreSQL and DataFusion, only the letters of ASCII fold.

@@ -241,6 +241,16 @@ pub fn can_vary(plan: &LogicalPlan) -> bool {
     matches!(search, Ok(TreeNodeRecursion::Stop))
 }
 
+/// Whether it calls a volatile function or takes a sample, so that each copy must have its own rows.
+pub fn draws(plan: &LogicalPlan) -> bool {
+    let search = plan.apply_with_subqueries(|node| {
+        let draws = mentions(node, Expr::is_volatile_node)
+            || plan_behind(node).is_some_and(|view| draws(&view));
+        Ok(if draws { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    });
+    matches!(search, Ok(TreeNodeRecursion::Stop))
+}
+
 const SEE_ORDER: &[&str] = &["array_agg", "first_value", "last_value", "nth_value", "string_agg"];
 
 fn is_unsteady(expr: &Expr) -> bool {

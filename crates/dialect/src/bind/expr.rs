@@ -23,7 +23,9 @@ use crate::functions::failure;
 use crate::names::{folded, numbered};
 use crate::parse::take;
 use crate::session::is_aggregate;
+use crate::syntax::as_written;
 use crate::typing::without_idle_casts;
+use crate::with::draws;
 
 /// The quote around the name of a bound part. No statement can write it.
 const BOUND: char = '\0';
@@ -90,8 +92,17 @@ impl Binder<'_> {
 
     /// Its `outer_ref_columns` are exactly the references that leave it.
     fn subquery(&mut self, query: Query) -> Result<Subquery> {
-        let since = self.references.len();
-        let subquery = Arc::new(self.query(query)?);
+        let (since, written) = (self.references.len(), as_written(&query));
+        let mut subquery = Arc::new(self.query(query)?);
+        // A key must equal the item that it repeats, though their `WITH` queries have other names.
+        if let (Some(written), Some(own)) = (written, self.scopes.last_mut())
+            && !draws(&subquery)
+        {
+            match own.renamed_subqueries.iter().find(|(earlier, _)| *earlier == written) {
+                Some((_, plan)) => subquery = plan.clone(),
+                None => own.renamed_subqueries.push((written, subquery.clone())),
+            }
+        }
         let outer_ref_columns = self.open_references(since).map(|it| it.1.clone()).collect();
         Ok(Subquery { subquery, outer_ref_columns, spans: Spans::new() })
     }

@@ -8,7 +8,7 @@ use datafusion::common::{
     TableReference,
 };
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
-use datafusion::sql::sqlparser::ast::Ident;
+use datafusion::sql::sqlparser::ast::{Ident, Query};
 use pivotwell_protocol::{Error, SqlState};
 
 use super::Binder;
@@ -33,6 +33,8 @@ pub struct Scope {
     pub rows: Vec<Arc<LogicalPlan>>,
     /// It has grouping sets, to which it matters which expressions are the same key.
     pub has_sets: bool,
+    /// Its subqueries whose `WITH` queries or views have been renamed, each as it was written.
+    pub renamed_subqueries: Vec<(Query, Arc<LogicalPlan>)>,
     /// The aggregates of those rows that its subqueries hold, and the columns by which they read them.
     pub inner_aggregates: Vec<(Expr, Column)>,
 }
@@ -55,6 +57,7 @@ impl Default for Scope {
             aliases,
             rows,
             has_sets: false,
+            renamed_subqueries: vec![],
             inner_aggregates,
             schema: Arc::new(DFSchema::empty()),
         }

@@ -7,11 +7,11 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
-    Ident, ObjectNamePart, Query, TableAlias, TableFactor, VisitMut, VisitorMut,
+    Ident, ObjectName, ObjectNamePart, Query, TableAlias, TableFactor, VisitMut, VisitorMut,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use crate::names::{folded, numbered};
+use crate::names::{before_numbers, folded, is_numbered, numbered};
 
 /// Returns the new names.
 pub fn name_with_queries(statement: &mut Statement) -> Result<Vec<String>> {
@@ -86,4 +86,37 @@ impl VisitorMut for Scope {
         }
         ControlFlow::Continue(())
     }
+}
+
+/// The query with the names that its `WITH` queries and views were given. `None` if it has none.
+pub fn as_written(query: &Query) -> Option<Query> {
+    struct Restorer(bool);
+
+    impl Restorer {
+        fn restore(&mut self, name: &mut Ident) {
+            self.0 |= is_numbered(&name.value);
+            name.value = before_numbers(&name.value).into();
+        }
+    }
+
+    impl VisitorMut for Restorer {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+            let tables = query.with.iter_mut().flat_map(|with| &mut with.cte_tables);
+            tables.for_each(|table| self.restore(&mut table.alias.name));
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_relation(&mut self, name: &mut ObjectName) -> ControlFlow<()> {
+            if let Some(ObjectNamePart::Identifier(own)) = name.0.last_mut() {
+                self.restore(own);
+            }
+            ControlFlow::Continue(())
+        }
+    }
+
+    let (mut query, mut restorer) = (query.clone(), Restorer(false));
+    let _ = query.visit(&mut restorer);
+    restorer.0.then_some(query)
 }
