@@ -1,11 +1,13 @@
-# q79: `GROUP BY` a primary key does not decide the other columns (open)
+# q79: `GROUP BY` a primary key did not decide the other columns
 
-**How it shows.** `SELECT id, name, count(*) FROM p JOIN t … GROUP BY p.id` is 42803. PostgreSQL answers if `id` is the
-primary key. Naming the other columns in `GROUP BY` gives the answer.
+**How it showed.** `SELECT id, name, count(*) FROM p JOIN t … GROUP BY p.id` was 42803. PostgreSQL answers if `id` is the
+primary key.
 
-**Cause.** The binder adds the columns that the keys decide, as far as a plan's schema knows of them. A table's keys are in its
-manifest, and the process that plans a query is sent only its definition.
+**Cause.** A table's keys are in its manifest, and the process that plans a query was sent only its definition.
 
-**Tried.** Nothing in code. The keys would have to travel with the pinned table, and be its provider's `constraints`.
+**Fix.** The keys travel with the pinned table, and the binder adds the columns that they decide to the `GROUP BY`. Only keys that
+writes enforce and that have no NULL count, so one that is `NOT ENFORCED` is still 42803: its rows could have two names.
 
 **Test.** `test_q79_…` in `tests/bugs/test_statements.py`.
+
+**Cost.** Pinning a table looks up its layout, which the coordinator holds in memory.

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.bugs import known_issue
-from tests.bugs.test_sql import agree, both_refuse, cases, ours, referee, servers
+from tests.bugs.test_sql import agree, both_refuse, cases, ours, outcome, referee, servers
 
 __all__ = ["agree", "both_refuse", "ours", "referee", "servers"]
 
@@ -189,10 +189,38 @@ def test_q83_an_equal_key_that_is_written_out_is_the_first_item(agree, sql):
     agree(f"SELECT {sql} ORDER BY 1, 2, 3")
 
 
-@known_issue("GROUP BY a primary key does not let the table's other columns be selected")
-def test_q79_a_primary_key_decides_the_other_columns(agree):
-    agree("""CREATE TABLE q79 (id int PRIMARY KEY, name text); INSERT INTO q79 VALUES (2, 'two');
-        SELECT q79.id, name, count(*) FROM q79 JOIN t ON t.a = q79.id GROUP BY q79.id""")
+KEYED = """DROP TABLE IF EXISTS q79 CASCADE;
+    CREATE TABLE q79 (id int PRIMARY KEY, name text, price numeric, code int UNIQUE, note json);
+    INSERT INTO q79 VALUES (2, 'two', 1.50, NULL, '[2]'), (9, 'nine', 2, NULL, '{}')"""
+
+
+@cases(
+    joined="SELECT q79.id, name, count(*) FROM q79 JOIN t ON t.a = q79.id GROUP BY q79.id",
+    star="SELECT p.*, sum(b) FROM t LEFT JOIN q79 p ON t.a = p.id GROUP BY p.id",
+    renamed="SELECT n, count(*) FROM q79 p (a, n) JOIN t USING (a) GROUP BY a HAVING price > 1.6",
+    subquery="SELECT (SELECT count(*) FROM u WHERE u.a < price) FROM q79 GROUP BY id",
+    sets="SELECT concat(name, c, count(*)) FROM q79 p, t GROUP BY p.id, ROLLUP (c)",
+    view="CREATE VIEW q79v AS SELECT name FROM q79 GROUP BY id; SELECT * FROM q79v",
+)
+def test_q79_a_primary_key_decides_the_other_columns(agree, sql):
+    agree(f"{KEYED}; {sql} ORDER BY 1")
+
+
+@cases(
+    nullable="SELECT name FROM q79 GROUP BY code",
+    other_table="SELECT z.name FROM q79 p, q79 z GROUP BY p.id",
+    not_in_every_set="SELECT name FROM q79 GROUP BY ROLLUP (id)",
+    computed="SELECT name FROM q79 GROUP BY id % 7",
+    hidden="WITH q79 AS (SELECT 1 AS id, name FROM q79) SELECT name FROM q79 GROUP BY id",
+)
+def test_q79_nothing_else_decides_them(both_refuse, sql):
+    both_refuse(f"{KEYED}; {sql}")
+
+
+def test_q79_a_key_that_is_not_enforced_decides_nothing(ours):
+    script = """CREATE TABLE q79n (id int PRIMARY KEY NOT ENFORCED, name text);
+        SELECT name FROM q79n GROUP BY id"""
+    assert outcome(ours, script) == "42803"
 
 
 @cases(

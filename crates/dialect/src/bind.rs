@@ -13,6 +13,7 @@
 mod draws;
 mod expr;
 mod from;
+mod keys;
 mod kinds;
 mod output;
 mod pipe;
@@ -33,6 +34,7 @@ use datafusion::sql::sqlparser::ast::{
 use pivotwell_protocol::SqlState;
 
 use self::from::{Relation, renamed};
+pub use self::keys::TableKeys;
 use self::scope::Scope;
 use self::select::Clauses;
 use crate::algebra::{any_node, values};

@@ -45,6 +45,7 @@ mod with;
 
 pub use aggregates::is_exact_aggregate;
 pub use algebra::values;
+pub use bind::TableKeys;
 pub use deferral::defer_errors;
 pub use empty::assume_empty;
 pub use error::{raise, to_error};

@@ -26,7 +26,9 @@ pub use self::hooks::Hooks;
 pub use self::macros::macro_names;
 pub use self::select_list::yields_rows;
 pub use self::tables::{SeriesColumn, all_of, integer_series, list_name};
-pub use self::with_names::{as_written, name_with_queries, name_with_queries_in, name_with_queries_within};
+pub use self::with_names::{
+    as_written, name_with_queries, name_with_queries_in, name_with_queries_within,
+};
 
 pub fn rewrite(statement: &mut Statement, series: SeriesColumn) -> Result<()> {
     let Some(statement) = crate::parse::standard_part(statement) else { return Ok(()) };

@@ -43,7 +43,9 @@ pub use self::order::keep as keep_order;
 pub use self::parameters::ParameterTypes;
 pub use self::text::{with_own_spaces, with_spaces};
 pub use self::unify::common_type;
-use crate::algebra::{any_node, columns, contains, map_exprs, map_inputs, named, project, refresh, take};
+use crate::algebra::{
+    any_node, columns, contains, map_exprs, map_inputs, named, project, refresh, take,
+};
 use crate::functions::{NAMED_CAST, OF_KIND, PROVISIONAL, UNTYPED, failure};
 use crate::local_time::{is_instant, read_instants};
 use crate::simplify::Simplifier;
@@ -75,7 +77,11 @@ pub fn type_of_constant(constant: Expr) -> Result<DataType> {
 /// The type that a column of a plan as written will have. Its outer references mean the `enclosing`
 /// rows, which are listed from the outermost.
 #[recursive::recursive]
-pub fn final_type(plan: &LogicalPlan, column: &Column, enclosing: &[Arc<LogicalPlan>]) -> Result<DataType> {
+pub fn final_type(
+    plan: &LogicalPlan,
+    column: &Column,
+    enclosing: &[Arc<LogicalPlan>],
+) -> Result<DataType> {
     let at = plan.schema().index_of_column(column)?;
     let source = match plan {
         // `INTERSECT` and `EXCEPT` have the types of both sides.

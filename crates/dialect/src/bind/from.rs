@@ -12,6 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use pivotwell_protocol::{Error, SqlState};
 
+use super::keys::{Dependency, TableKeys};
 use super::scope::{Entry, Scope};
 use super::select::Clauses;
 use super::{Binder, distinctly_named};
@@ -176,7 +177,27 @@ impl Binder<'_> {
         Ok(Relation { plan, scope })
     }
 
-    fn table(&mut self, mut table: TableFactor, before: &[&Scope]) -> Result<Relation> {
+    /// An item of `FROM`, with what its keys decide.
+    fn table(&mut self, table: TableFactor, before: &[&Scope]) -> Result<Relation> {
+        let name = match &table {
+            TableFactor::Table { name, args: None, .. } => name.clone(),
+            _ => return self.item(table, before),
+        };
+        let mut relation = self.item(table, before)?;
+        let (options, columns) =
+            (self.context.context_provider().options(), relation.plan.schema().columns());
+        let mut source = &relation.plan;
+        while let [input] = source.inputs()[..] {
+            source = input;
+        }
+        for key in TableKeys::of(options, &name, source.schema()) {
+            let key = key.into_iter().map(|at| columns[at].clone()).collect();
+            relation.scope.dependencies.push(Dependency { key, columns: columns.clone() });
+        }
+        Ok(relation)
+    }
+
+    fn item(&mut self, mut table: TableFactor, before: &[&Scope]) -> Result<Relation> {
         let is_function = matches!(
             table,
             TableFactor::UNNEST { .. }
@@ -320,7 +341,11 @@ fn joined(left: Relation, kind: JoinType, right: Relation, on: Vec<Expr>) -> Res
 }
 
 /// The value of a shared column. It is one side's own column if that has the type of both.
-fn merged(kind: JoinType, sides: [(&LogicalPlan, &Column); 2], enclosing: &[Arc<LogicalPlan>]) -> Result<Expr> {
+fn merged(
+    kind: JoinType,
+    sides: [(&LogicalPlan, &Column); 2],
+    enclosing: &[Arc<LogicalPlan>],
+) -> Result<Expr> {
     let [left, right] = sides.map(|(_, key)| Expr::from(key.clone()));
     if kind == JoinType::Full {
         let field = sides[0].0.schema().field_from_column(sides[0].1)?;

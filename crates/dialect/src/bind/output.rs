@@ -19,13 +19,15 @@ use datafusion::logical_expr::utils::{
     find_aggregate_exprs, find_window_exprs, grouping_set_to_exprlist,
 };
 use datafusion::logical_expr::{
-    Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Sort, SortExpr,
-    Window, lit,
+    Aggregate, Distinct, Expr, ExprSchemable, GroupingSet, LogicalPlan, LogicalPlanBuilder, Sort,
+    SortExpr, Window, lit,
 };
+use itertools::Itertools;
 use pivotwell_protocol::{Error, SqlState};
 
 use super::distinctly_named;
 use super::expr::{Call, refuse};
+use super::keys::Dependency;
 use crate::algebra::{
     aggregate, columns, contains, extend, filter, named, number_rows, project, reads_only, replace,
 };
@@ -45,6 +47,7 @@ pub struct Output {
     pub order_by: Vec<SortExpr>,
     /// The aggregates of these rows that subqueries hold, and the columns by which they read them.
     pub inner_aggregates: Vec<(Expr, Column)>,
+    pub dependencies: Vec<Dependency>,
 }
 
 pub enum Distinctness {
@@ -178,21 +181,43 @@ impl Output {
                 keys.push(key);
             }
         }
-        if keys.is_empty() || keys.iter().any(|key| matches!(key, Expr::GroupingSet(_))) {
-            return Ok(keys);
-        }
-        let mut decided = add_group_by_exprs_from_dependencies(keys.clone(), self.plan.schema())?;
-        let mut decided = decided.split_off(keys.len());
+        let mut decided = self.decided_by(&keys)?;
         let mut read = vec![];
+        let named: Vec<_> = keys.iter().flat_map(keys_in).collect();
         for expr in self.exprs().filter(|_| !decided.is_empty()) {
             expr.apply(|part| {
-                read.extend(part.try_as_col().cloned());
-                let is_computed = keys.contains(part) || calls.contains(part);
-                Ok(if is_computed { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })
+                if named.contains(&part) || calls.contains(part) {
+                    return Ok(TreeNodeRecursion::Jump);
+                }
+                read.extend(columns_read_by(part).cloned());
+                Ok(TreeNodeRecursion::Continue)
             })?;
         }
-        decided.retain(|it| it.try_as_col().is_some_and(|column| read.contains(column)));
+        decided.retain(|it| {
+            !named.contains(&it) && it.try_as_col().is_some_and(|column| read.contains(column))
+        });
         Ok([keys, decided].concat())
+    }
+
+    /// The columns that have one value in each group.
+    fn decided_by(&self, keys: &[Expr]) -> Result<Vec<Expr>> {
+        let of_every_set = |key: &Expr| match key {
+            Expr::GroupingSet(GroupingSet::GroupingSets(sets)) => {
+                let is_common = |it: &&Expr| sets.iter().all(|set| set.contains(it));
+                keys_in(key).into_iter().filter(is_common).cloned().collect()
+            }
+            Expr::GroupingSet(_) => vec![],
+            plain => vec![plain.clone()],
+        };
+        let keys: Vec<_> = keys.iter().flat_map(of_every_set).collect();
+        if keys.is_empty() {
+            return Ok(vec![]);
+        }
+        let is_key = |column: &Column| keys.iter().any(|key| key.try_as_col() == Some(column));
+        let tables = self.dependencies.iter().filter(|it| it.key.iter().all(is_key));
+        let of_tables = tables.flat_map(|it| it.columns.iter().cloned().map(Expr::from));
+        let of_subqueries = add_group_by_exprs_from_dependencies(keys.clone(), self.plan.schema())?;
+        Ok(of_tables.chain(of_subqueries).unique().collect())
     }
 
     fn windows(&mut self) -> Result<()> {
@@ -431,14 +456,19 @@ fn list_of(mut call: &Expr) -> (&Expr, usize) {
 fn columns_read(expr: &Expr) -> Result<Vec<&Column>> {
     let mut read = vec![];
     expr.apply(|part| {
-        let references = subquery_of(part).into_iter().flat_map(|it| &it.outer_ref_columns);
-        read.extend(references.chain([part]).filter_map(|it| match it {
-            Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => Some(column),
-            _ => None,
-        }));
+        read.extend(columns_read_by(part));
         Ok(TreeNodeRecursion::Continue)
     })?;
     Ok(read)
+}
+
+/// The same for one node, without its operands.
+fn columns_read_by(part: &Expr) -> impl Iterator<Item = &Column> {
+    let references = subquery_of(part).into_iter().flat_map(|it| &it.outer_ref_columns);
+    references.chain([part]).filter_map(|it| match it {
+        Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => Some(column),
+        _ => None,
+    })
 }
 
 fn check_aggregate(call: &Expr) -> Result<()> {

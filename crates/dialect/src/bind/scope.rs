@@ -12,6 +12,7 @@ use datafusion::sql::sqlparser::ast::{Ident, Query};
 use pivotwell_protocol::{Error, SqlState};
 
 use super::Binder;
+use super::keys::Dependency;
 use crate::algebra::{contains, replace};
 use crate::error::{position, raise};
 use crate::names::{folded, unnumbered};
@@ -25,6 +26,7 @@ pub struct Scope {
     pub tables: Vec<(TableReference, Vec<Entry>)>,
     /// The one column of each function in `FROM`, under the function's alias.
     pub functions: Vec<Entry>,
+    pub dependencies: Vec<Dependency>,
     /// The select list, in the clauses that can name its items.
     pub aliases: Vec<(String, Expr)>,
     /// Of the rows that its expressions read.
@@ -56,6 +58,7 @@ impl Default for Scope {
             functions,
             aliases,
             rows,
+            dependencies: vec![],
             has_sets: false,
             renamed_subqueries: vec![],
             inner_aggregates,
@@ -88,6 +91,7 @@ impl Scope {
 
     pub fn extend(&mut self, other: Self) {
         self.rows.extend(other.rows);
+        self.dependencies.extend(other.dependencies);
         self.columns.extend(other.columns);
         self.tables.extend(other.tables);
         self.functions.extend(other.functions);

@@ -72,6 +72,7 @@ impl Binder<'_> {
     pub(super) fn select_from(&mut self, rows: Relation, clauses: Clauses) -> Result<LogicalPlan> {
         let Relation { plan, mut scope } = rows;
         let keys_of_sets = keys_of_sets(&clauses.group_by);
+        let dependencies = std::mem::take(&mut scope.dependencies);
         scope.has_sets = !keys_of_sets.is_empty();
         self.within(scope, |binder| {
             let selection = clauses.selection.map(|it| binder.scalar(it, "WHERE")).transpose()?;
@@ -112,8 +113,18 @@ impl Binder<'_> {
             let plan = filter(plan, selection.into_iter().collect());
             let own = binder.scopes.last_mut().map(|own| std::mem::take(&mut own.inner_aggregates));
             let inner_aggregates = own.unwrap_or_default();
-            Output { plan, items, group_by, having, qualify, distinct, order_by, inner_aggregates }
-                .build()
+            Output {
+                plan,
+                items,
+                group_by,
+                having,
+                qualify,
+                distinct,
+                order_by,
+                inner_aggregates,
+                dependencies,
+            }
+            .build()
         })
     }
 
@@ -264,7 +275,11 @@ impl Binder<'_> {
 
     /// Equal items are two keys if grouping sets name both, so that a set can leave out only one. A key
     /// that is written out names the first item that equals it.
-    fn tell_keys_apart(&mut self, items: &mut [(String, Expr)], keys: Vec<ast::Expr>) -> Result<()> {
+    fn tell_keys_apart(
+        &mut self,
+        items: &mut [(String, Expr)],
+        keys: Vec<ast::Expr>,
+    ) -> Result<()> {
         if keys.is_empty() || items.iter().map(|(_, value)| value).all_unique() {
             return Ok(());
         }
@@ -275,7 +290,9 @@ impl Binder<'_> {
                 ast::Expr::Identifier(name) if self.own_scope()?.column(name)?.is_none() => {
                     items.iter().position(|it| it.0 == folded(name))
                 }
-                other if let Ok(position) = other.to_string().parse::<usize>() => Some(position - 1),
+                other if let Ok(position) = other.to_string().parse::<usize>() => {
+                    Some(position - 1)
+                }
                 _ => items.iter().position(|it| it.1 == value),
             });
         }

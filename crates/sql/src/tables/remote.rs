@@ -34,7 +34,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::{self, SentBatch, SentSchema};
 use pivotwell_catalog::{Layout, QueryFilter, Table, TableDefinition, Users, Views};
-use pivotwell_dialect::{CATALOG, SCHEMA, to_error};
+use pivotwell_dialect::{CATALOG, SCHEMA, TableKeys, to_error};
 use pivotwell_planner::query::Query;
 use pivotwell_protocol::{Error, Result, Rows};
 use serde::de::DeserializeOwned;
@@ -111,6 +111,8 @@ struct Pin {
     table: Option<Arc<Table>>,
     number: usize,
     binds_by_name: bool,
+    /// The columns of each key that is enforced and has no NULL.
+    keys: Vec<Vec<String>>,
     for_program: Result<program::SentTable>,
     /// Set if its files do not depend on the filters.
     files: Option<Selection>,
@@ -225,6 +227,8 @@ impl RemoteTables {
         let (names, public) = (self.names_in(statements)?, MemorySchemaProvider::new());
         let pins: Vec<Pin> =
             if names.is_empty() { vec![] } else { self.ask(Question::Pin(names))? };
+        let keyed = pins.iter().filter(|pin| !pin.keys.is_empty());
+        let keys = TableKeys(keyed.map(|pin| (pin.name.clone(), pin.keys.clone())).collect());
         for pin in pins {
             public.register_table(pin.name.clone(), self.pinned(pin)?).map_err(to_error)?;
         }
@@ -234,6 +238,7 @@ impl RemoteTables {
         database.register_schema(system::SYSTEM, self.system_schema()?).map_err(to_error)?;
         databases.register_catalog(CATALOG.into(), Arc::new(database));
         let mut state = self.0.base.clone();
+        keys.make_known(&mut state);
         state.register_catalog_list(Arc::new(databases));
         Ok(state)
     }
@@ -243,7 +248,7 @@ impl RemoteTables {
     }
 
     fn pinned(&self, pin: Pin) -> Result<Arc<PinnedTable>> {
-        let Pin { name, table, number, binds_by_name, for_program, files } = pin;
+        let Pin { name, table, number, binds_by_name, for_program, files, .. } = pin;
         let mut tables = self.0.tables.lock();
         tables.extend(table.map(|table| (name.clone(), table)));
         let table = tables.get(&name).ok_or_else(|| Error::internal("a table was not sent"))?;

@@ -10,7 +10,7 @@ use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentBatch;
-use pivotwell_catalog::{Statistics, Table, Users, Views};
+use pivotwell_catalog::{Layout, Statistics, Table, Users, Views};
 use pivotwell_dialect::to_error;
 use pivotwell_operators::scan::Rules;
 use pivotwell_planner::query::ListedFile;
@@ -151,7 +151,21 @@ impl TableServer {
     async fn pin(&mut self, names: &[String], sent: &mut Sent) -> Result<Vec<Pin>> {
         self.pinned_last = self.pinned.len();
         let pinned = self.tables.pin_named(names).await?;
-        Ok(pinned.into_iter().map(|pinned| self.hold(pinned, sent)).collect())
+        let pins = pinned.into_iter().map(|pinned| {
+            Ok(Pin { keys: self.keys_of(pinned.table())?, ..self.hold(pinned, sent) })
+        });
+        pins.collect()
+    }
+
+    fn keys_of(&self, table: &Table) -> Result<Vec<Vec<String>>> {
+        let layout = table.definition.is_stored().then(|| self.tables.catalog().layout(table));
+        let Some(Layout { rules, constraints, .. }) = layout.transpose()?.flatten() else {
+            return Ok(vec![]);
+        };
+        let name = |&at: &usize| {
+            rules[at].required.then(|| table.definition.schema.field(at).name().clone())
+        };
+        Ok(constraints.keys.iter().filter_map(|key| key.iter().map(name).collect()).collect())
     }
 
     fn hold(&mut self, pinned: PinnedTable, sent: &mut Sent) -> Pin {
@@ -160,6 +174,7 @@ impl TableServer {
             table: if_new(pinned.table(), sent.tables.entry(name.clone()).or_default()),
             name,
             number: self.pinned.len(),
+            keys: vec![],
             binds_by_name: pinned.binds_by_name(),
             for_program: pinned.for_program().and_then(|it| SentTable::of(&it).map_err(to_error)),
             files: pinned.known_files().map(|files| self.stand_in(files.clone())),
