@@ -289,3 +289,20 @@ def test_q89_a_column_of_a_difference_does_not_round(agree):
 )
 def test_q90_a_plain_numeric_is_a_number_to_frames_and_percentiles(agree, sql):
     agree(sql)
+
+
+@cases(
+    view="""CREATE VIEW q91a AS SELECT 'now'::timestamp AS x, timestamptz ' NOW ' AS y,
+            '{now}'::timestamptz[] AS z, 'now'::text::timestamptz AS each_time, 'now' AS word;
+        SELECT x < now(), y < now(), z[1] = y, each_time = now(), word FROM q91a""",
+    compared="""CREATE TABLE q91b (x timestamptz); CREATE VIEW q91c AS SELECT * FROM q91b
+        WHERE x > 'now'; INSERT INTO q91b VALUES (now()); SELECT count(*) FROM q91c""",
+    default="""CREATE TABLE q91d (x timestamptz DEFAULT 'now', y time DEFAULT 'now');
+        INSERT INTO q91d DEFAULT VALUES; INSERT INTO q91d DEFAULT VALUES;
+        SELECT count(DISTINCT x), count(DISTINCT y) FROM q91d""",
+    zone="""SET TIME ZONE 'Pacific/Kiritimati'; CREATE VIEW q91e AS SELECT date 'today' AS x;
+        SET TIME ZONE 'Etc/GMT+12'; CREATE VIEW q91f AS SELECT date 'today' AS y;
+        SELECT x > y FROM q91e, q91f""",
+)
+def test_q91_now_in_a_definition_is_when_that_was_made(agree, sql):
+    agree(sql)

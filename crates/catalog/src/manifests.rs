@@ -78,7 +78,7 @@ pub struct Constraints {
 pub struct Conversions {
     /// One for each column, or none in a table that is older than they are.
     pub roundings: Vec<Rounding>,
-    /// The time zone that its defaults were written in, unless it is that old too.
+    /// The time zone that its defaults were written in and the instant, unless it is that old too.
     pub zone: Option<String>,
 }
 

@@ -23,7 +23,7 @@ use pivotwell_calendar::{DAY, Zone, print};
 use pivotwell_protocol::Error;
 
 pub use self::bounds::on_the_column;
-pub use self::written::{WRITTEN_IN, read_instants, written_in};
+pub use self::written::{WRITTEN_IN, origin, read_instants, written_in};
 use serde::{Deserialize, Serialize};
 
 use crate::algebra::{named, project};
@@ -36,6 +36,8 @@ use crate::to_error;
 
 /// The functions that show an instant in the zone of its type.
 const PRINTING: [&str; 5] = ["to_text", "print", "array_text", "to_char", "to_local_time"];
+
+const RELATIVE_DAYS: [&str; 3] = ["yesterday", "today", "tomorrow"];
 
 /// Plans that are optimized with this state are in this zone. Others are in UTC.
 pub fn set_time_zone(state: &mut SessionState, zone: Zone) {
@@ -225,7 +227,7 @@ impl LocalTime {
         let text = text.trim().to_lowercase();
         let (word, rest) = text.split_at(text.find(' ').unwrap_or(text.len()));
         let mut out = vec![];
-        match ["yesterday", "today", "tomorrow"].iter().zip(-1..).find(|(own, _)| **own == word) {
+        match RELATIVE_DAYS.iter().zip(-1..).find(|(own, _)| **own == word) {
             _ if matches!(to, DataType::Interval(_)) => return None,
             Some((_, days)) => {
                 print::date(self.zone.clock_at(self.now).div_euclid(DAY) + days, &mut out)

@@ -258,8 +258,9 @@ impl Session {
         let held = held.ok_or_else(|| Error::internal("a view has no query"))?;
         let described = self.interrupt.guard(self.request(&held, Vec::new()).describe_view()).await;
         let (schema, reads) = described.map_err(Error::unlocated)?;
-        let zone = (dialect::WRITTEN_IN.into(), self.variables.time_zone().to_arrow());
-        let schema = Arc::new(Arc::unwrap_or_clone(schema).with_metadata([zone].into()));
+        let origin = dialect::origin(self.variables.time_zone(), self.start_times());
+        let origin = [(dialect::WRITTEN_IN.into(), origin)];
+        let schema = Arc::new(Arc::unwrap_or_clone(schema).with_metadata(origin.into()));
         let CreateView { name, replace, if_not_exists, .. } = create;
         let (owner, definition) = (self.identity().name.clone(), create.query.text.to_string());
         let view = View { name, owner, definition, query, schema, reads };

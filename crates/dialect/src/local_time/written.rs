@@ -1,5 +1,7 @@
 //! A constant in a view or a `DEFAULT` is one instant, whoever uses it: the one that its author meant.
 //!
+//! So `'now'` and `'today'` are those of the day that it was written, as in PostgreSQL.
+//!
 //! Only typing knows which quoted constants are instants. So each is marked with its author's zone
 //! before, and those that are get that zone's offset afterwards.
 
@@ -13,19 +15,24 @@ use datafusion::logical_expr::expr::{Cast, TryCast};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use pivotwell_calendar::Zone;
 
-use super::{innermost, is_instant};
+use super::{LocalTime, RELATIVE_DAYS, StartTimes, innermost, is_instant};
 use crate::algebra::{map_exprs, mentions, refresh, replace};
 use crate::functions::time::cast_time;
 
-/// The key of the zone, among the metadata of a constant or of a view's schema.
+/// The key of the [`origin`], among the metadata of a constant or of a view's schema.
 pub const WRITTEN_IN: &str = "pivotwell.written_in";
 
+/// Where and when a definition is written, as it is kept. Older ones have only the zone.
+pub fn origin(zone: Zone, times: StartTimes) -> String {
+    format!("{}@{}", zone.to_arrow(), times.transaction.timestamp_micros())
+}
+
 /// Marks the constants of a plan as written, but for those of the definitions inside it.
-pub fn written_in(plan: LogicalPlan, zone: &str) -> Result<LogicalPlan> {
-    let mark = FieldMetadata::from(BTreeMap::from([(WRITTEN_IN.to_owned(), zone.to_owned())]));
+pub fn written_in(plan: LogicalPlan, origin: &str) -> Result<LogicalPlan> {
+    let mark = FieldMetadata::from(BTreeMap::from([(WRITTEN_IN.to_owned(), origin.to_owned())]));
     let marked = |part: &Expr| match part {
         Expr::Literal(value @ ScalarValue::Utf8(Some(text)), None)
-            if text.contains(|it: char| it.is_ascii_digit()) =>
+            if may_be_time(text) =>
         {
             Some(Expr::Literal(value.clone(), Some(mark.clone())))
         }
@@ -40,16 +47,24 @@ pub fn written_in(plan: LogicalPlan, zone: &str) -> Result<LogicalPlan> {
     Ok(plan?.data)
 }
 
-fn zone_of(expr: &Expr) -> Option<(&ScalarValue, Option<Zone>)> {
+fn may_be_time(text: &str) -> bool {
+    let mut words = text.split(|it: char| !it.is_alphabetic()).map(str::to_lowercase);
+    text.contains(|it: char| it.is_ascii_digit())
+        || words.any(|word| word == "now" || RELATIVE_DAYS.contains(&&*word))
+}
+
+/// A marked constant, with its author's zone and the instant at which it was written.
+fn origin_of(expr: &Expr) -> Option<(&ScalarValue, Option<Zone>, Option<i64>)> {
     let Expr::Literal(text, Some(mark)) = expr else { return None };
-    Some((text, Zone::from_arrow(mark.inner().get(WRITTEN_IN)?)))
+    let mut parts = mark.inner().get(WRITTEN_IN)?.split('@');
+    Some((text, parts.next().and_then(Zone::from_arrow), parts.next().and_then(|it| it.parse().ok())))
 }
 
 /// Takes the marks off a typed plan.
 pub fn read_instants(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut is_stale = false;
     let plan = plan.transform_up_with_subqueries(|node| {
-        let is_marked = mentions(&node, |part| zone_of(part).is_some());
+        let is_marked = mentions(&node, |part| origin_of(part).is_some());
         is_stale |= is_marked;
         let read =
             |expr: Expr| Ok(expr.transform_down(|part| Ok(Transformed::yes(read(part))))?.data);
@@ -61,27 +76,32 @@ pub fn read_instants(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 fn read(mut part: Expr) -> Expr {
     if let Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) = &mut part
-        && is_instant(innermost(field.data_type()))
+        && innermost(field.data_type()).is_temporal()
     {
-        add_offsets(expr, innermost(field.data_type()));
+        pin(expr, innermost(field.data_type()));
     }
-    zone_of(&part).map(|(text, _)| lit(text.clone())).unwrap_or(part)
+    origin_of(&part).map(|(text, ..)| lit(text.clone())).unwrap_or(part)
 }
 
-/// A text that is no instant stays, for the cast to complain of.
-fn add_offsets(operand: &mut Expr, instant: &DataType) {
+/// Spells a constant so that it means the same to everyone. A text that is no time stays, for the cast
+/// to complain of.
+fn pin(operand: &mut Expr, to: &DataType) {
     if let Expr::ScalarFunction(list) = operand
         && list.name() == "make_array"
     {
-        list.args.iter_mut().for_each(|item| add_offsets(item, instant));
+        list.args.iter_mut().for_each(|item| pin(item, to));
     }
-    let Some((text, Some(zone))) = zone_of(operand) else { return };
+    let Some((text, Some(zone), now)) = origin_of(operand) else { return };
+    let spelled_out = now.and_then(|now| {
+        let author = LocalTime { zone, now, statement_began: now };
+        author.relative(text.try_as_str()??, to)
+    });
+    let text = spelled_out.map_or(text.clone(), ScalarValue::from);
     let with_offset = || {
-        let read = cast_time(&text.to_array()?, instant, &zone, false)?;
+        let read = cast_time(&text.to_array()?, to, &zone, false)?;
         let printed = cast_time(&read, &DataType::Utf8View, &Zone::UTC, false)?;
         ScalarValue::try_from_array(&printed, 0)?.cast_to(&DataType::Utf8)
     };
-    if let Ok(text) = with_offset() {
-        *operand = lit(text);
-    }
+    let pinned = is_instant(to).then(with_offset).and_then(Result::ok);
+    *operand = lit(pinned.unwrap_or(text));
 }

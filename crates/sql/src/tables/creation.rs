@@ -29,7 +29,7 @@ pub struct Creation {
     /// Those that the statement lists, if it does.
     columns: Vec<(String, ColumnRule, Declared)>,
     keys: Vec<Vec<usize>>,
-    zone: String,
+    origin: String,
 }
 
 /// Where a new table's columns and rows come from.
@@ -43,8 +43,8 @@ pub enum Source {
 }
 
 impl Creation {
-    /// `text` is that of the statement, which was written in the time `zone`.
-    pub fn of(mut create: CreateTable, text: &str, zone: &str) -> Result<(Self, Source)> {
+    /// `text` is that of the statement, and `origin` says where and when it was written.
+    pub fn of(mut create: CreateTable, text: &str, origin: &str) -> Result<(Self, Source)> {
         check_clauses(&create)?;
         let (keys, primary_key) = super::constraints::of(&create)?;
         let mut written = Written::new(text)?;
@@ -60,7 +60,7 @@ impl Creation {
             copies: copies(&create.table_options)?,
             columns: columns.collect::<Result<_>>()?,
             keys,
-            zone: zone.into(),
+            origin: origin.into(),
         };
         let listed = Some(&create.columns).filter(|columns| !columns.is_empty());
         let source = match (listed.map(|it| creation.no_rows(it)).transpose()?, create.query.take())
@@ -89,7 +89,7 @@ impl Creation {
     ) -> Result<(TableDefinition, Layout)> {
         let (mut fields, mut rules) = (Vec::new(), Vec::new());
         let mut constraints = Constraints { keys: self.keys.clone(), ..Constraints::default() };
-        constraints.conversions.zone = Some(self.zone.clone());
+        constraints.conversions.zone = Some(self.origin.clone());
         for (position, field) in columns.fields().iter().enumerate() {
             let (name, rule, declared) = self.columns.get(position).cloned().unwrap_or_else(|| {
                 let declared = Declared::by_query(query, position, layouts);

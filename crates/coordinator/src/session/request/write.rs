@@ -147,8 +147,8 @@ impl Request {
         match *statement {
             ast::Statement::CreateTable(create) => {
                 parameters::check_none(&create.columns)?;
-                let zone = self.viewer.variables.time_zone().to_arrow();
-                Creation::of(create, &self.statement.text, &zone)
+                let origin = pivotwell_dialect::origin(self.viewer.variables.time_zone(), self.viewer.times);
+                Creation::of(create, &self.statement.text, &origin)
                     .map(|(it, source)| Kind::Create(it, source))
             }
             ast::Statement::Insert(insert) => {
