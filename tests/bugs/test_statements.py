@@ -306,3 +306,23 @@ def test_q90_a_plain_numeric_is_a_number_to_frames_and_percentiles(agree, sql):
 )
 def test_q91_now_in_a_definition_is_when_that_was_made(agree, sql):
     agree(sql)
+
+
+HALF = "WITHIN GROUP (ORDER BY CASE WHEN random() < 0.5 THEN 1 END)"
+
+
+@cases(
+    discrete=f"percentile_disc(1) {HALF}, percentile_disc(ARRAY[0, 1]) {HALF}",
+    mode="mode() WITHIN GROUP (ORDER BY CASE WHEN random() < 0.3 THEN 1 END)",
+    filter="percentile_disc(1) WITHIN GROUP (ORDER BY 0 * g) FILTER (WHERE random() < 0.5)",
+    by_group=f"percentile_cont(1 - g % 10 / 100.0) {HALF}",
+    none="percentile_disc(ARRAY[1]) WITHIN GROUP (ORDER BY CASE WHEN random() < 0 THEN 1 END)",
+)
+def test_q92_a_percentile_draws_each_value_once(agree, sql):
+    agree(f"SELECT {sql} FROM generate_series(1, 3000) g GROUP BY g % 10")
+
+
+@pytest.mark.parametrize("kind", ["cont", "disc"])
+def test_q92_the_fractions_of_one_call_share_their_values(agree, kind):
+    call = f"percentile_{kind}(ARRAY[0, 1]) WITHIN GROUP (ORDER BY random())"
+    agree(f"SELECT p[1] = p[2], p = q FROM (SELECT {call} p, {call} q FROM t GROUP BY id) z")

@@ -21,7 +21,13 @@ impl Draws {
         if !is_drawn(&value) {
             return Ok(value);
         }
+        // The parts of one percentile read one list of its group's values.
+        let mut lists: Vec<(Expr, Expr)> = vec![];
         let calls_apart = value.transform_up(|mut part| {
+            if let Some((_, kept)) = lists.iter().find(|(list, _)| *list == part) {
+                return Ok(Transformed::yes(kept.clone()));
+            }
+            let list = is_list_of_group(&mut part).then(|| part.clone());
             if matches!(
                 part,
                 Expr::AggregateFunction(_) | Expr::WindowFunction(_) | Expr::Unnest(_)
@@ -30,6 +36,7 @@ impl Draws {
             {
                 *first = NAMED_CAST.call(vec![std::mem::take(first), number]);
             }
+            lists.extend(list.map(|list| (list, part.clone())));
             Ok(Transformed::yes(part))
         });
         let mut value = calls_apart?.data;
@@ -52,6 +59,11 @@ impl Draws {
 fn is_drawn(value: &Expr) -> bool {
     let varies = |part: &Expr| subquery_of(part).is_some_and(|it| can_vary(&it.subquery));
     contains(value, |part| part.is_volatile_node() || varies(part))
+}
+
+fn is_list_of_group(call: &mut Expr) -> bool {
+    matches!(call, Expr::AggregateFunction(it) if it.func.name() == "array_agg")
+        && matches!(first_argument(call), Some(Expr::ScalarFunction(it)) if it.func == *NAMED_CAST)
 }
 
 fn first_argument(call: &mut Expr) -> Option<&mut Expr> {

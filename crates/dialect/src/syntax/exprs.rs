@@ -13,7 +13,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
 use crate::functions::{
-    FIRST_BYTES, INTERPOLATE, Kind, LISTS, OF_KIND, PERCENTILE_RANK, PROVISIONAL, SORT_LIST,
+    FIRST_BYTES, INTERPOLATE, Kind, LISTS, NAMED_CAST, OF_KIND, PERCENTILE_RANK, PROVISIONAL, SORT_LIST,
     TO_CHARACTER, TO_NUMERIC, TO_VARYING, UNTYPED,
 };
 use crate::names::folded;
@@ -38,6 +38,8 @@ const SYNONYMS: &[(&str, &str)] = &[
 /// Functions that are unsigned in DataFusion, and so would be `numeric` to arithmetic and clients.
 const COUNTS: &[&str] =
     &["approx_distinct", "array_length", "dense_rank", "ntile", "rank", "regr_count", "row_number"];
+
+const VOLATILE: &[&str] = &["clock_timestamp", "gen_random_uuid", "rand", "random", "uuid"];
 
 /// Respells one node, whose operands are done.
 pub fn respell(expr: &mut Expr) -> Result<()> {
@@ -394,8 +396,7 @@ fn function_call(mut function: Function) -> Result<Expr> {
         ("percentile_cont", [fraction])
             if function.within_group.len() == 1 && reads_column(fraction) =>
         {
-            let fraction = cast(take(fraction), DataType::DoublePrecision);
-            call(INTERPOLATE.name(), vec![sorted_group(&function), fraction])
+            interpolated(take(fraction), &function)
         }
         ("mode", []) if function.within_group.len() == 1 => {
             call("most_frequent", vec![sorted_group(&function)])
@@ -406,9 +407,13 @@ fn function_call(mut function: Function) -> Result<Expr> {
 
 /// Picks from the sorted values of the group.
 fn discrete_percentile(fraction: Expr, written: &Function) -> Expr {
-    let count = over_known("count", written);
+    let count = count_known(written);
     let rank = call(PERCENTILE_RANK.name(), vec![cast(fraction, DataType::DoublePrecision), count]);
     call("array_element", vec![sorted_group(written), rank])
+}
+
+pub fn interpolated(fraction: Expr, written: &Function) -> Expr {
+    call(INTERPOLATE.name(), vec![sorted_group(written), cast(fraction, DataType::DoublePrecision)])
 }
 
 /// The values that a call's `WITHIN GROUP` orders, as a list.
@@ -416,11 +421,36 @@ fn sorted_group(written: &Function) -> Expr {
     let direction =
         crate::functions::direction(written.within_group[0].options.asc != Some(false), false);
     let direction = Expr::value(Value::SingleQuotedString(direction.into()));
-    call(SORT_LIST.name(), vec![over_known("array_agg", written), direction])
+    let values = drawn_group(written).unwrap_or_else(|| over_known("array_agg", written));
+    call(SORT_LIST.name(), vec![values, direction])
+}
+
+/// How many of them are not NULL.
+pub fn count_known(written: &Function) -> Expr {
+    drawn_group(written).map_or_else(|| over_known("count", written), |it| call("cardinality", vec![it]))
+}
+
+/// Those that are not NULL, if they or the filter are volatile. They can be computed only once, so all
+/// else is read from this list. The mark on its argument has the binder keep it as one.
+pub fn drawn_group(written: &Function) -> Option<Expr> {
+    let value = &written.within_group[0].expr;
+    let is_volatile = |part: &Expr| match part {
+        Expr::Function(it) if VOLATILE.contains(&&*it.name.to_string().to_lowercase()) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    };
+    let mut inputs = written.filter.as_deref().into_iter().chain([value]);
+    inputs.find(|it| visit_expressions(*it, is_volatile).is_break())?;
+    let mut values = call("array_agg", vec![call(NAMED_CAST.name(), vec![value.clone()])]);
+    if let Expr::Function(call) = &mut values {
+        (call.filter, call.over) = (written.filter.clone(), written.over.clone());
+    }
+    Some(call("array_compact", vec![values]))
 }
 
 /// An aggregate of the values of `WITHIN GROUP` that are not NULL.
-pub fn over_known(aggregate: &str, written: &Function) -> Expr {
+fn over_known(aggregate: &str, written: &Function) -> Expr {
     let value = &written.within_group[0].expr;
     let known = Expr::IsNotNull(Box::new(value.clone()));
     let filter = written

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::exprs::{binary, call, cast, over_known, unnamed};
+use super::exprs::{binary, call, cast, count_known, drawn_group, interpolated, unnamed};
 use crate::functions::read_items;
 use crate::names::folded;
 use crate::parse::take;
@@ -176,14 +176,14 @@ fn function_call(function: &mut Function) -> Result<Option<Expr>> {
             let path = Expr::Array(Array { elem: document.split_off(1), named: true });
             Ok(Some(json_part("json_path", document.remove(0), path, name.ends_with("_text"))))
         }
-        ("percentile_cont" | "percentile_disc", _) => each_fraction(function),
+        ("percentile_cont" | "percentile_disc", _) => each_fraction(function, name == "percentile_cont"),
         _ if name != written => Ok(Some(call(&name, args(list)))),
         _ => Ok(None),
     }
 }
 
 /// A percentile of several fractions is a list of percentiles, unless there are no values.
-fn each_fraction(function: &Function) -> Result<Option<Expr>> {
+fn each_fraction(function: &Function, is_continuous: bool) -> Result<Option<Expr>> {
     fn fraction(function: &mut Function) -> Option<&mut Expr> {
         let FunctionArguments::List(list) = &mut function.args else { return None };
         unnamed(list.args.first_mut()?)
@@ -201,12 +201,15 @@ fn each_fraction(function: &Function) -> Result<Option<Expr>> {
         let mut one = one.clone();
         let own = match own {
             Expr::Array(_) => own,
+            number if is_continuous && drawn_group(function).is_some() => {
+                return interpolated(number, function);
+            }
             number => cast(number, DataType::DoublePrecision),
         };
         fraction(&mut one).into_iter().for_each(|place| *place = own.clone());
         Expr::Function(one)
     });
-    let parts = [over_known("count", function), call("make_array", each.collect())];
+    let parts = [count_known(function), call("make_array", each.collect())];
     fill("CASE WHEN $1 > 0 THEN $2 END", &parts).map(Some)
 }
 
