@@ -326,3 +326,18 @@ def test_q92_a_percentile_draws_each_value_once(agree, sql):
 def test_q92_the_fractions_of_one_call_share_their_values(agree, kind):
     call = f"percentile_{kind}(ARRAY[0, 1]) WITHIN GROUP (ORDER BY random())"
     agree(f"SELECT p[1] = p[2], p = q FROM (SELECT {call} p, {call} q FROM t GROUP BY id) z")
+
+
+@cases(
+    values="(VALUES (1, 'a'), ('2', 3))",
+    default="((VALUES (1, DEFAULT)))",
+    listed="(b, a) (VALUES (DEFAULT, 1))",
+    with_query="(WITH w AS (SELECT 6) SELECT * FROM w)",
+    union="(VALUES (7)) UNION ALL (VALUES (8))",
+    nested="((SELECT 9) UNION ALL (SELECT 10))",
+    cut="(VALUES (1), (2)) ORDER BY 1 DESC LIMIT 1",
+    column='(a, "values") VALUES ((1), (2))',
+)
+def test_q93_the_query_of_an_insert_can_be_in_brackets(agree, sql):
+    agree(f"""DROP TABLE IF EXISTS q93; CREATE TABLE q93 (a int, b text DEFAULT 'x', "values" int);
+        INSERT INTO public.q93 {sql}; SELECT * FROM q93 ORDER BY a""")

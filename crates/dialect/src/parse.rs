@@ -20,7 +20,7 @@ use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
 use pivotwell_protocol::{Error, Result};
 
 use self::steps::Counted;
-use self::tokens::{MATERIALIZED, respell};
+use self::tokens::{MATERIALIZED, UNLISTED, respell};
 pub use self::tokens::{tokenize, tokens_until_error};
 use crate::accepted::{self, Keywords};
 use crate::algebra::balanced;
@@ -63,6 +63,9 @@ fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
         let _ = statement.visit(&mut Balance);
         let _ = statement.visit(&mut Materialized);
         limits::check(&*statement)?;
+        if let ast::Statement::Insert(insert) = statement {
+            unbracket(insert);
+        }
     }
     statements.iter().try_for_each(accepted::check)?;
     // A session parses one statement at a time.
@@ -83,6 +86,19 @@ pub fn standard_part(statement: &mut Statement) -> Option<&mut ast::Statement> {
 
 pub fn take(expr: &mut Expr) -> Expr {
     mem::replace(expr, Expr::value(Value::Null))
+}
+
+/// Brackets around the whole query of an `INSERT` mean nothing, so its `VALUES` can say `DEFAULT`.
+fn unbracket(insert: &mut ast::Insert) {
+    let is_mark = |it: &ast::ObjectName| it.0[0].as_ident().is_some_and(|it| it.value == UNLISTED);
+    insert.columns.retain(|it| !is_mark(it));
+    while let Some(outer) = &mut insert.source
+        && let ast::SetExpr::Query(inner) = &*outer.body
+        && matches!(*inner.body, ast::SetExpr::Query(_) | ast::SetExpr::Values(_))
+        && outer.to_string() == outer.body.to_string()
+    {
+        *outer = inner.clone();
+    }
 }
 
 /// Puts back the word that [`respell`] has turned into a mark.

@@ -91,7 +91,39 @@ pub fn respell(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         kept.push(token);
         respell_end(&mut kept)?;
     }
-    Ok(mark_materialized(kept))
+    Ok(mark_unlisted(mark_materialized(kept)))
+}
+
+/// The one column of an `INSERT` that lists none, if a bracket begins its query. The parser would take
+/// that bracket for the list, unless `SELECT` follows.
+pub const UNLISTED: &str = "\0unlisted";
+
+fn mark_unlisted(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let is = |token: &Token, keyword| matches!(token, Token::Word(it) if it.keyword == keyword);
+    let is_name = |it: &&TokenWithSpan| {
+        matches!(it.token, Token::Word(_) | Token::Period)
+            && ![Keyword::SELECT, Keyword::VALUES, Keyword::WITH].iter().any(|own| is(&it.token, *own))
+    };
+    let mut at = 0;
+    while let [first, second, rest @ ..] = &tokens[at.min(tokens.len())..] {
+        at += 1;
+        if !is(&first.token, Keyword::INSERT) || !is(&second.token, Keyword::INTO) {
+            continue;
+        }
+        let name = rest.iter().take_while(is_name).count();
+        at += 1 + name;
+        if let [bracket, word, next, ..] = &rest[name..]
+            && bracket.token == Token::LParen
+            && (word.token == Token::LParen
+                || is(&word.token, Keyword::VALUES) && next.token == Token::LParen
+                || is(&word.token, Keyword::WITH) && matches!(next.token, Token::Word(_)))
+        {
+            let span = bracket.span;
+            let list = [Token::LParen, Token::make_word(UNLISTED, Some('"')), Token::RParen];
+            tokens.splice(at..at, list.map(|it| TokenWithSpan::new(it, span)));
+        }
+    }
+    tokens
 }
 
 /// The alias that ends the query of `AS MATERIALIZED (…)`, since the parser takes no such word.
