@@ -341,3 +341,19 @@ def test_q92_the_fractions_of_one_call_share_their_values(agree, kind):
 def test_q93_the_query_of_an_insert_can_be_in_brackets(agree, sql):
     agree(f"""DROP TABLE IF EXISTS q93; CREATE TABLE q93 (a int, b text DEFAULT 'x', "values" int);
         INSERT INTO public.q93 {sql}; SELECT * FROM q93 ORDER BY a""")
+
+
+SHARES = "u, generate_series(1, 10 / (7 - a)) x"
+
+
+@cases(
+    derived=f"SELECT x FROM (SELECT * FROM {SHARES}) z WHERE a <> 7",
+    with_query=f"""WITH z AS (SELECT a AS k, x FROM {SHARES} WHERE id > 1 ORDER BY x)
+        SELECT x FROM z, t WHERE k <> 7 AND t.id = x""",
+    view=f"CREATE VIEW q94 AS SELECT * FROM {SHARES}; SELECT x FROM q94 WHERE a <> 7",
+    having=f"SELECT x FROM {SHARES} GROUP BY x, a HAVING a <> 7",
+    limit="""SELECT a FROM (SELECT a FROM u, generate_series(1, id) x ORDER BY id DESC LIMIT 8) z
+        WHERE a <> 7""",
+)
+def test_q94_a_where_outside_a_derived_table_guards_its_lateral_item(agree, sql):
+    agree(f"{sql} ORDER BY 1")

@@ -14,14 +14,16 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, JoinType, Result, not_impl_err};
 use datafusion::functions::string::expr_fn::uuid;
 use datafusion::logical_expr::utils::split_conjunction_owned;
-use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Operator, Subquery};
+use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Operator, Sort, Subquery, SubqueryAlias};
 
 pub use self::lift::can_raise;
 use crate::algebra::{
-    any_node, balanced, columns, contains, extend, filter, join, map_exprs, map_inputs, mentions,
+    any_node, balanced, columns, contains, extend, filter, inline, join, map_exprs, map_inputs, mentions,
     named, narrow, number_rows, project, reads_only, refresh, replace, take,
 };
+use crate::barrier::hidden_view;
 use crate::limits::check_plan;
+use crate::with::computed_once;
 
 /// Leaves a typed plan with no subquery and no outer reference.
 pub fn unnest(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -139,9 +141,9 @@ impl Unnester {
     fn node(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let plan = match plan {
             LogicalPlan::Filter(node) => {
-                filter_before_lateral(take(node.input), split_conjunction_owned(node.predicate))
+                filter_before_lateral(take(node.input), split_conjunction_owned(node.predicate))?
             }
-            LogicalPlan::Join(_) => filter_before_lateral(plan, vec![]),
+            LogicalPlan::Join(_) => filter_before_lateral(plan, vec![])?,
             other => other,
         };
         let lateral = matches!(&plan, LogicalPlan::Join(join) if may_be_lateral(join, self.depth));
@@ -334,9 +336,7 @@ impl Unnester {
 
 /// Tests the rows to the left of a `LATERAL` item before that meets them, as in
 /// `FROM t, jsonb_array_elements(j) WHERE jsonb_typeof(j) = 'array'`.
-fn filter_before_lateral(rows: LogicalPlan, mut conjuncts: Vec<Expr>) -> LogicalPlan {
-    let has_lateral =
-        |side: &LogicalPlan| any_node(side, |it| matches!(it, LogicalPlan::Subquery(_)));
+fn filter_before_lateral(rows: LogicalPlan, mut conjuncts: Vec<Expr>) -> Result<LogicalPlan> {
     let mut join = match rows {
         LogicalPlan::Join(join)
             if matches!(join.join_type, JoinType::Inner | JoinType::Left)
@@ -344,7 +344,7 @@ fn filter_before_lateral(rows: LogicalPlan, mut conjuncts: Vec<Expr>) -> Logical
         {
             join
         }
-        other => return filter(other, conjuncts),
+        other => return filter_derived_table(other, conjuncts),
     };
     let test = |side: Arc<LogicalPlan>, conjuncts: &mut Vec<Expr>| {
         let own = conjuncts.extract_if(.., |it| {
@@ -364,7 +364,42 @@ fn filter_before_lateral(rows: LogicalPlan, mut conjuncts: Vec<Expr>) -> Logical
         }
     }
     join.left = test(join.left, &mut conjuncts);
-    filter(LogicalPlan::Join(join), conjuncts)
+    Ok(filter(LogicalPlan::Join(join), conjuncts))
+}
+
+fn has_lateral(rows: &LogicalPlan) -> bool {
+    any_node(rows, |it| matches!(it, LogicalPlan::Subquery(_)))
+}
+
+/// Moves the conditions on a derived table or a view one node nearer to the `LATERAL` item inside it.
+#[recursive::recursive]
+fn filter_derived_table(rows: LogicalPlan, conjuncts: Vec<Expr>) -> Result<LogicalPlan> {
+    let sources = match &rows {
+        _ if conjuncts.is_empty() || !has_lateral(&rows) => vec![],
+        _ if hidden_view(&rows).or(computed_once(&rows)).is_some() => vec![],
+        LogicalPlan::Filter(node) if !contains(&node.predicate, is_subquery) => {
+            let all = split_conjunction_owned(node.predicate.clone()).into_iter().chain(conjuncts);
+            return filter_before_lateral(node.input.as_ref().clone(), all.collect());
+        }
+        LogicalPlan::SubqueryAlias(SubqueryAlias { input, .. })
+        | LogicalPlan::Sort(Sort { input, fetch: None, .. }) => columns(input.schema()),
+        LogicalPlan::Projection(select) => select.expr.clone(),
+        LogicalPlan::Aggregate(node) if !node.group_expr.iter().any(|key| matches!(key, Expr::GroupingSet(_))) => {
+            node.group_expr.clone()
+        }
+        _ => vec![],
+    };
+    let is_fixed = |part: &Expr| is_subquery(part) || is_outer(part) || part.is_volatile_node();
+    let is_copied = |column: &Column| {
+        let source = rows.schema().maybe_index_of_column(column).and_then(|at| sources.get(at));
+        source.is_some_and(|it| it.clone().unalias().try_as_col().is_some())
+    };
+    let (moved, kept): (Vec<_>, _) = conjuncts.into_iter().partition(|it| {
+        it.any_column_refs() && it.column_refs().into_iter().all(is_copied) && !contains(it, is_fixed)
+    });
+    let moved = moved.into_iter().map(|it| inline(it, rows.schema(), &sources));
+    let moved = moved.collect::<Result<Vec<_>>>()?;
+    Ok(filter(map_inputs(rows, |input| Ok(filter(input, moved.clone())))?, kept))
 }
 
 /// Whether outer references on the right of a join can mean its left side. Inside a subquery they
