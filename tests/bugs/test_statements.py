@@ -357,3 +357,18 @@ SHARES = "u, generate_series(1, 10 / (7 - a)) x"
 )
 def test_q94_a_where_outside_a_derived_table_guards_its_lateral_item(agree, sql):
     agree(f"{sql} ORDER BY 1")
+
+
+@cases(
+    codes="""SELECT (a + 64)::"char", (-a)::"char", (a * 0)::"char" FROM t ORDER BY id""",
+    texts=r"""SELECT 'é'::"char", '\101'::"char", '\'::"char", true::name""",
+    numbers="""SELECT x::int, x::text::int FROM (SELECT a::text::"char" AS x FROM t) z ORDER BY 1""",
+    compared="""SELECT 'abc'::"char" = 'abd', 'b'::"char" IN ('bc'), 'a'::"char" || 'bc' = 'abc'""",
+    array="""SELECT '{abc,def}'::"char"[], length((ARRAY[repeat('a', 99)]::name[])[1])""",
+    declared="""CREATE TABLE q95a (n name, c "char" DEFAULT 'xyz');
+        INSERT INTO q95a VALUES (repeat('é', 40)); SELECT n, c, c::int FROM q95a""",
+    copied="""CREATE TABLE q95b AS SELECT 'x'::"char" AS c, 'x'::name::text AS n;
+        INSERT INTO q95b VALUES ('abc', repeat('a', 99)); SELECT * FROM q95b ORDER BY n""",
+)
+def test_q95_a_name_and_a_byte_have_their_own_values(agree, sql):
+    agree(sql)

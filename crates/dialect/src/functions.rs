@@ -58,7 +58,7 @@ pub use self::conversion::{TO_TEXT, float_text, prints_differently};
 pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS};
 pub use self::deferred::{Attempt, CHECKED};
 pub use self::json::{JSON_SCALAR, Json, TO_JSON};
-pub use self::kinds::{ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, ITEMS, Kind, OF_KIND};
+pub use self::kinds::{ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, BYTE_NUMBER, ITEMS, Kind, OF_KIND};
 pub use self::math::{of_decimals, of_double, rounded_type};
 pub use self::number::{
     Number, Numbers, PROVISIONAL_NUMERIC, holds_plain_numeric, is_fraction, is_number,
@@ -69,7 +69,7 @@ pub use self::numeric::{
 };
 pub use self::order::{KEYED, OF_KEYED, ORDER_KEY, is_equal_by_key, is_ordered_by_key};
 pub use self::padded::{
-    FIRST_BYTES, TO_CHARACTER, TO_VARYING, WITH_SPACES, is_varying, padded, padded_width, varying,
+    TO_CHARACTER, TO_VARYING, WITH_SPACES, is_varying, padded, padded_width, varying,
 };
 pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
 pub use self::printing::{PRINT, is_printed, is_row, print};
@@ -97,7 +97,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         .chain(regex::ALL)
         .chain(strings::ALL)
         .chain([&COALESCE, &UNTYPED, &TO_CHARACTER]);
-    let all = all.chain([&PROVISIONAL, &LISTS, &FIRST_BYTES, &WITH_SPACES, &TO_VARYING]);
+    let all = all.chain([&PROVISIONAL, &LISTS, &WITH_SPACES, &TO_VARYING]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())
         .chain(clock::all())

@@ -35,7 +35,7 @@ use datafusion::logical_expr::{
 };
 use pivotwell_protocol::SqlState;
 
-pub use self::expr::{coerce, compare, convert, has_order};
+pub use self::expr::{coerce, compare, convert, has_order, is_comparison};
 pub use self::implicit::is_quoted;
 pub use self::keys::field_has_spellings;
 pub use self::numbers::is_integer_series;

@@ -13,11 +13,11 @@ use pivotwell_protocol::Error;
 
 use crate::error::raise;
 use crate::functions::{
-    ANY_ITEM, ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, ITEM, ITEMS, Kind, LISTS, NAMED_CAST, OF_KIND,
+    ANY_ITEM, ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, BYTE_NUMBER, ITEM, ITEMS, Kind, LISTS, NAMED_CAST, OF_KIND,
     TEXT, UNTYPED, item_type,
 };
 use crate::syntax::call;
-use crate::typing::is_quoted;
+use crate::typing::{is_comparison, is_quoted};
 
 /// Marks an array with fewer subscripts than dimensions, until it is known whether more follow.
 const PART: &str = "part";
@@ -128,6 +128,7 @@ impl Kinds<'_> {
                 Ok(mark(expr, Kind::Array.name()))
             }
             (_, Some(Kind::Array)) => Ok(self.of_array(expr)),
+            (_, Some(kind @ (Kind::Name | Kind::Byte))) => self.of_text(expr, kind),
             (_, Some(kind)) => self.of_scalar(expr, kind),
             (made, None) if matches!(name_of(made), "make_array" | "array_agg") => {
                 Ok(self.marked_if_suited(expr, Kind::Array))
@@ -187,6 +188,26 @@ impl Kinds<'_> {
             _ => return self.marked_if_suited(expr, Kind::Array),
         }
         expr
+    }
+
+    /// An operand is a `name` or a `"char"`. So is a quoted constant that it is compared with.
+    fn of_text(&self, expr: Expr, kind: Kind) -> Result<Expr> {
+        let read = |operand: Expr| {
+            Ok(match kind.cast().filter(|_| is_quoted(&operand)) {
+                Some(cast) => Transformed::yes(cast.call(vec![operand])),
+                None => Transformed::no(operand),
+            })
+        };
+        Ok(match expr {
+            Expr::Cast(node) if kind == Kind::Byte && *node.field.data_type() == DataType::Int32 => {
+                BYTE_NUMBER.call(vec![*node.expr])
+            }
+            // A cast would hand on the mark.
+            Expr::Cast(_) => NAMED_CAST.call(vec![expr]),
+            Expr::BinaryExpr(ref pair) if is_comparison(pair.op) => expr.map_children(read)?.data,
+            Expr::InList(_) | Expr::Between(_) => expr.map_children(read)?.data,
+            other => other,
+        })
     }
 
     /// An operand is a bit string, or a time with a zone.

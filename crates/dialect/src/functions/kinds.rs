@@ -2,17 +2,21 @@
 
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{Array, AsArray, Int64Array, StringViewArray, StructArray};
+use datafusion::arrow::array::{Array, AsArray, Int32Array, Int64Array, StringViewArray, StructArray};
 use datafusion::arrow::datatypes::{DataType, Field, Fields};
+use datafusion::logical_expr::ScalarUDF;
+use pivotwell_protocol::SqlState;
 
-use super::arguments::{BYTES, TEXT, strictly};
+use super::arguments::{BYTES, INTEGER, TEXT, strictly};
 use super::arrays::{extents, flattened, item_type};
-use super::{Function, as_given, define};
+use super::{Function, as_given, define, failure, print};
 
 const KIND: &str = "pivotwell.kind";
 const OFFSET: &str = "pivotwell.utc_offset";
 
-pub const ALL: [&Function; 5] = [&OF_KIND, &ITEMS, &ARRAY_ORDER, &BITS_TEXT, &BITS_NUMBER];
+pub const ALL: [&Function; 8] = [&OF_KIND, &ITEMS, &ARRAY_ORDER, &BITS_TEXT, &BITS_NUMBER, &TO_NAME, &TO_BYTE, &BYTE_NUMBER];
+
+const LONGEST_NAME: usize = 63;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
@@ -22,6 +26,10 @@ pub enum Kind {
     Bits,
     /// `current_time`: a `time` in the session's zone.
     ZonedTime,
+    /// `name`: a text of at most 63 bytes.
+    Name,
+    /// `"char"`: one byte, held as the text that it is printed as.
+    Byte,
 }
 
 impl Kind {
@@ -30,11 +38,13 @@ impl Kind {
             Self::Array => "array",
             Self::Bits => "bit",
             Self::ZonedTime => "timetz",
+            Self::Name => "name",
+            Self::Byte => "char",
         }
     }
 
     pub(crate) fn called(name: &str) -> Option<Self> {
-        [Self::Array, Self::Bits, Self::ZonedTime].into_iter().find(|it| it.name() == name)
+        [Self::Array, Self::Bits, Self::ZonedTime, Self::Name, Self::Byte].into_iter().find(|it| it.name() == name)
     }
 
     /// Whether a value of this type can be of the kind.
@@ -43,6 +53,16 @@ impl Kind {
             Self::Array => item_type(data_type).and_then(item_type).is_some(),
             Self::Bits => super::is_bytea(data_type),
             Self::ZonedTime => matches!(data_type, DataType::Time32(_) | DataType::Time64(_)),
+            Self::Name | Self::Byte => data_type.is_string(),
+        }
+    }
+
+    /// The function that makes a value of this kind from a text, if it is held as one.
+    pub fn cast(self) -> Option<&'static Arc<ScalarUDF>> {
+        match self {
+            Self::Name => Some(&TO_NAME),
+            Self::Byte => Some(&TO_BYTE),
+            Self::Array | Self::Bits | Self::ZonedTime => None,
         }
     }
 
@@ -135,8 +155,8 @@ pub static BITS_NUMBER: Function = LazyLock::new(|| {
             strictly::<Int64Array, _>(args, |row| {
                 let (bytes, width) = (row.bytes(0), row.integer(1));
                 if bytes.len() as i64 * 8 > width {
-                    let state = pivotwell_protocol::SqlState::NUMERIC_VALUE_OUT_OF_RANGE;
-                    return Err(super::failure(state, "integer out of range"));
+                    let state = SqlState::NUMERIC_VALUE_OUT_OF_RANGE;
+                    return Err(failure(state, "integer out of range"));
                 }
                 let all = bytes.iter().fold(0, |all, byte| all << 8 | i64::from(*byte));
                 Ok(Some(if width == 32 { i64::from(all as i32) } else { all }))
@@ -144,3 +164,50 @@ pub static BITS_NUMBER: Function = LazyLock::new(|| {
         },
     )
 });
+
+/// It keeps only whole characters.
+static TO_NAME: Function = LazyLock::new(|| {
+    define("__name", as_given, |_| Ok(TEXT), |args, _| {
+        strictly::<StringViewArray, _>(&[print(&args[0])?], |row| {
+            Ok(Some(&row.text(0)[..row.text(0).floor_char_boundary(LONGEST_NAME)]))
+        })
+    })
+});
+
+/// Of an integer it is the byte with that code, and of a text its first.
+static TO_BYTE: Function = LazyLock::new(|| {
+    let accepts = |types: &[DataType]| match types {
+        [code] if code.is_integer() => Some(vec![INTEGER]),
+        [text] if text.is_string() || text.is_null() => Some(vec![TEXT]),
+        _ => None,
+    };
+    define("__byte", accepts, |_| Ok(TEXT), |args, _| {
+        let out_of_range = |_| failure(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "\"char\" out of range");
+        strictly::<StringViewArray, _>(args, |row| {
+            let byte = match *args[0].data_type() == TEXT {
+                true => read_byte(row.text(0)),
+                false => i8::try_from(row.integer(0)).map_err(out_of_range)? as u8,
+            };
+            Ok(Some(match byte {
+                0 => String::new(),
+                1..128 => char::from(byte).into(),
+                _ => format!("\\{byte:o}"),
+            }))
+        })
+    })
+});
+
+pub static BYTE_NUMBER: Function = LazyLock::new(|| {
+    define("__byte_number", |_| Some(vec![TEXT]), |_| Ok(DataType::Int32), |args, _| {
+        strictly::<Int32Array, _>(args, |row| Ok(Some(i32::from(read_byte(row.text(0)) as i8))))
+    })
+});
+
+fn read_byte(text: &str) -> u8 {
+    match text.as_bytes() {
+        [b'\\', digits @ ..] if matches!(digits, [b'0'..=b'7', b'0'..=b'7', b'0'..=b'7']) => {
+            digits.iter().fold(0, |byte, digit| byte << 3 | (digit - b'0'))
+        }
+        bytes => bytes.first().copied().unwrap_or_default(),
+    }
+}

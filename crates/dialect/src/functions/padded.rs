@@ -44,21 +44,6 @@ pub static TO_VARYING: Function = LazyLock::new(|| {
     )
 });
 
-/// `__first_bytes(text, n)` is the cast to `name` or `"char"`. It keeps only whole characters.
-pub static FIRST_BYTES: Function = LazyLock::new(|| {
-    define(
-        "__first_bytes",
-        |types| taking(types, &[TEXT, INTEGER], 2),
-        |_| Ok(TEXT),
-        |args, _| {
-            strictly::<StringViewArray, _>(args, |row| {
-                let text = row.text(0);
-                Ok(Some(&text[..text.floor_char_boundary(row.integer(1) as usize)]))
-            })
-        },
-    )
-});
-
 /// `__with_spaces(text, n)` is a `char(n)` as it is shown.
 pub static WITH_SPACES: Function = LazyLock::new(|| {
     define(

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    AccessExpr, ArrayElemTypeDef, BinaryOperator, CastKind, CharacterLength, DataType,
+    AccessExpr, Array, ArrayElemTypeDef, BinaryOperator, CastKind, CharacterLength, DataType,
     ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
     FunctionArgumentList, FunctionArguments, Ident, IntervalFields, ObjectName, TimezoneInfo,
     TypedString, UnaryOperator, Value, visit_expressions, visit_expressions_mut,
@@ -13,7 +13,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
 use crate::functions::{
-    FIRST_BYTES, INTERPOLATE, Kind, LISTS, NAMED_CAST, OF_KIND, PERCENTILE_RANK, PROVISIONAL, SORT_LIST,
+    INTERPOLATE, Kind, LISTS, NAMED_CAST, OF_KIND, PERCENTILE_RANK, PROVISIONAL, SORT_LIST,
     TO_CHARACTER, TO_NUMERIC, TO_VARYING, UNTYPED,
 };
 use crate::names::folded;
@@ -286,11 +286,16 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
         {
             call(TO_CHARACTER.name(), vec![value, Expr::value(Value::Number("0".into(), false))])
         }
-        DataType::Custom(ref name, _) if !is_placeholder && let Some(bytes) = bytes_of(name) => {
-            let is_code =
-                matches!(&value, Expr::Value(it) if matches!(it.value, Value::Number(..)));
-            let text = if is_code && bytes == 1 { call("chr", vec![value]) } else { value };
-            cut_short(FIRST_BYTES.name(), text, bytes)
+        ref named if let Some((kind, function)) = text_kind(named) => {
+            let value = if is_placeholder { cast(value, DataType::Text) } else { value };
+            of_kind(call(function, vec![value]), kind)
+        }
+        DataType::Array(ArrayElemTypeDef::SquareBracket(ref item, _))
+            if let (Some((_, function)), Expr::Array(written)) = (text_kind(item), &value)
+                && !written.elem.iter().any(is_list) =>
+        {
+            let elem = written.elem.iter().map(|it| call(function, vec![it.clone()])).collect();
+            cast(Expr::Array(Array { elem, named: true }), data_type)
         }
         other => cast(value, other),
     }
@@ -312,13 +317,11 @@ fn of_plain_numerics(written: &DataType) -> Option<DataType> {
     }
 }
 
-/// The room in the types of PostgreSQL's catalog that are `text` here.
-fn bytes_of(data_type: &ObjectName) -> Option<u64> {
-    match &*folded(data_type.0.last()?.as_ident()?) {
-        "char" => Some(1),
-        "name" => Some(63),
-        _ => None,
-    }
+/// The types of PostgreSQL's catalog that are held as `text`, and the name of the cast to each.
+fn text_kind(data_type: &DataType) -> Option<(Kind, &'static str)> {
+    let DataType::Custom(name, _) = data_type else { return None };
+    let kind = Kind::called(&folded(name.0.last()?.as_ident()?))?;
+    Some((kind, kind.cast()?.name()))
 }
 
 fn cut_short(function: &str, value: Expr, length: u64) -> Expr {

@@ -109,7 +109,7 @@ impl Creation {
             if padded_width(field).is_some() && padded_width(&stored).is_none() {
                 stored = padded(stored, 0);
             }
-            if let Some(kind @ (Kind::Array | Kind::Bits)) =
+            if let Some(kind @ (Kind::Array | Kind::Bits | Kind::Name | Kind::Byte)) =
                 Kind::of(query.schema().field(position))
             {
                 stored = kind.mark(stored);

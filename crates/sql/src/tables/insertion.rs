@@ -14,7 +14,7 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
 use pivotwell_catalog::{Layout, Rounding, Table, TableDefinition};
-use pivotwell_dialect::Json;
+use pivotwell_dialect::{Json, Kind};
 use pivotwell_dialect::{
     FIT_LENGTH, FIT_SCALE, SCHEMA, TO_CHARACTER, folded, is_plain_numeric, padded_width,
     provisional_type, quote_identifier, to_error, written_cast, written_in,
@@ -280,6 +280,9 @@ impl Insertion {
         Ok(match rounding {
             _ if padded_width(self.field(position)) == Some(0) => {
                 TO_CHARACTER.call(vec![value, lit(0_i64)])
+            }
+            _ if let Some(to_kind) = Kind::of(self.field(position)).and_then(Kind::cast) => {
+                to_kind.call(vec![written_cast(value, wanted.clone())])
             }
             Rounding::To(scale) => {
                 written_cast(cast(value, DataType::Decimal128(38, scale)), wanted.clone())
