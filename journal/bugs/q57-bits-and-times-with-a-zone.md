@@ -10,5 +10,7 @@ PostgreSQL does, and the server sends them as `bit` and `timetz`, in text and in
 
 **Test.** `test_q57_…` in `tests/bugs/test_sql.py`.
 
-**Cost.** A client that took `SELECT X'1f'` for bytes must cast it. `X'1'`, which is half a byte, is 0A000. Flight SQL and
-stored tables still have bytes and a `time`.
+**Cost.** A client that took `SELECT X'1f'` for bytes must cast it. `X'1'`, which is half a byte, is 0A000. Flight SQL still
+has bytes and a `time`.
+
+**Second try.** Both changed on their way into a table: q96.

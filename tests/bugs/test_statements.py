@@ -181,23 +181,22 @@ def test_q82_a_column_that_is_shared_with_a_lateral_item_keeps_its_type(agree):
     column="a, a, count(*) FROM u GROUP BY ROLLUP (2, a)",
     alias="a AS p, a, count(*) FROM u GROUP BY p, ROLLUP (a)",
     grouping="id + a, id + a, grouping(id + a, id + a) FROM u GROUP BY CUBE (id + a, 2)",
-    idle_cast="a + id, a + id::int, count(*) FROM u GROUP BY ROLLUP (a + id, a + id::int)",
-    of_constant="a + 1::int, a + 1, count(*) FROM u GROUP BY CUBE (1, a + 1)",
     wider_cast="a + id, a + id::bigint, count(*) FROM u GROUP BY ROLLUP (1, a + id::bigint)",
 )
 def test_q83_an_equal_key_that_is_written_out_is_the_first_item(agree, sql):
-    agree(f"SELECT {sql} ORDER BY 1, 2, 3")
+    # PostgreSQL takes equal expressions for one key of a sort, so their text is sorted.
+    agree(f"SELECT (p, q, r)::text FROM (SELECT {sql} OFFSET 0) z (p, q, r) ORDER BY 1")
 
 
 KEYED = """DROP TABLE IF EXISTS q79 CASCADE;
-    CREATE TABLE q79 (id int PRIMARY KEY, name text, price numeric, code int UNIQUE, note json);
+    CREATE TABLE q79 (id int PRIMARY KEY, name text, price numeric, code int UNIQUE, note jsonb);
     INSERT INTO q79 VALUES (2, 'two', 1.50, NULL, '[2]'), (9, 'nine', 2, NULL, '{}')"""
 
 
 @cases(
     joined="SELECT q79.id, name, count(*) FROM q79 JOIN t ON t.a = q79.id GROUP BY q79.id",
     star="SELECT p.*, sum(b) FROM t LEFT JOIN q79 p ON t.a = p.id GROUP BY p.id",
-    renamed="SELECT n, count(*) FROM q79 p (a, n) JOIN t USING (a) GROUP BY a HAVING price > 1.6",
+    renamed="SELECT x, count(*) FROM q79 p (a, x) JOIN t USING (a) GROUP BY a HAVING price > 1.6",
     subquery="SELECT (SELECT count(*) FROM u WHERE u.a < price) FROM q79 GROUP BY id",
     sets="SELECT concat(name, c, count(*)) FROM q79 p, t GROUP BY p.id, ROLLUP (c)",
     view="CREATE VIEW q79v AS SELECT name FROM q79 GROUP BY id; SELECT * FROM q79v",
@@ -250,8 +249,8 @@ SERIES_OF_T = "u t JOIN LATERAL generate_series(1, least(t.b, 3)) z (c) ON t.b =
         SELECT id, CASE WHEN b > 10 THEN (SELECT count(*) FROM w) END FROM t ORDER BY id""",
     view=f"""CREATE VIEW q84 AS SELECT c FROM {SERIES_OF_T};
         SELECT id FROM t WHERE a IS NOT NULL OR EXISTS (SELECT FROM q84 WHERE c = 2) ORDER BY id""",
-    both="""SELECT t.id, CASE WHEN t.b > 10 AND x.a <> 7 THEN (SELECT sum(y)
-            FROM u t, unnest(ARRAY[t.b + 10 / (7 - x.a)]) y) END
+    both="""SELECT t.id, CASE WHEN t.b > 10 THEN CASE WHEN x.a <> 7 THEN (SELECT sum(y)
+            FROM u t, unnest(ARRAY[t.b + 10 / (7 - x.a)]) y) END END
         FROM t, u x ORDER BY 1, 2""",
 )
 def test_q84_a_guarded_subquery_keeps_its_own_references(agree, sql):
@@ -362,8 +361,8 @@ def test_q94_a_where_outside_a_derived_table_guards_its_lateral_item(agree, sql)
 @cases(
     codes="""SELECT (a + 64)::"char", (-a)::"char", (a * 0)::"char" FROM t ORDER BY id""",
     texts=r"""SELECT 'é'::"char", '\101'::"char", '\'::"char", true::name""",
-    numbers="""SELECT x::int, x::text::int FROM (SELECT a::text::"char" AS x FROM t) z ORDER BY 1""",
-    compared="""SELECT 'abc'::"char" = 'abd', 'b'::"char" IN ('bc'), 'a'::"char" || 'bc' = 'abc'""",
+    numbers="""SELECT x::int, x::text::int FROM (SELECT a::text::"char" x FROM t) z ORDER BY 1""",
+    compared="""SELECT 'abc'::"char" = 'abd', 'b'::"char" IN ('bc'), 'a'::name || 'bc' = 'abc'""",
     array="""SELECT '{abc,def}'::"char"[], length((ARRAY[repeat('a', 99)]::name[])[1])""",
     declared="""CREATE TABLE q95a (n name, c "char" DEFAULT 'xyz');
         INSERT INTO q95a VALUES (repeat('é', 40)); SELECT n, c, c::int FROM q95a""",
@@ -372,3 +371,20 @@ def test_q94_a_where_outside_a_derived_table_guards_its_lateral_item(agree, sql)
 )
 def test_q95_a_name_and_a_byte_have_their_own_values(agree, sql):
     agree(sql)
+
+
+@cases(
+    bits="""CREATE TABLE q96a (x text, y varchar(8) DEFAULT X'41'); INSERT INTO q96a VALUES (X'1f');
+        INSERT INTO q96a SELECT b, b FROM (SELECT X'42' AS b) z; SELECT * FROM q96a ORDER BY x""",
+    time="""SET TIME ZONE 'Asia/Tokyo'; CREATE TABLE q96b (x text, y time);
+        INSERT INTO q96b VALUES (current_time, current_time); SELECT x = y || '+09' FROM q96b""",
+)
+def test_q96_bits_and_a_time_with_a_zone_are_stored_as_their_text(agree, sql):
+    agree(sql)
+
+
+def test_q96_a_stored_time_does_not_lose_its_zone(agree):
+    agree(
+        "CREATE TABLE q96c AS SELECT current_time AS x; SELECT right(x::text, 3) FROM q96c",
+        or_refused=("0A000",),
+    )

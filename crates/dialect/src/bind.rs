@@ -35,6 +35,7 @@ use pivotwell_protocol::SqlState;
 
 use self::from::{Relation, renamed};
 pub use self::keys::TableKeys;
+pub use self::kinds::printed;
 use self::scope::Scope;
 use self::select::Clauses;
 use crate::algebra::{any_node, values};

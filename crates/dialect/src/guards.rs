@@ -187,7 +187,8 @@ impl Guards<'_> {
         let from_within = |condition: &Expr| {
             replace(condition.clone(), |part| {
                 let column = part.try_as_col()?;
-                let field = self.schema.qualified_field_from_column(column).ok()?.1.as_ref().clone();
+                let field =
+                    self.schema.qualified_field_from_column(column).ok()?.1.as_ref().clone();
                 Some(Expr::OuterReferenceColumn(field.with_nullable(true).into(), column.clone()))
             })
         };

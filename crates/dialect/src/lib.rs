@@ -45,7 +45,7 @@ mod with;
 
 pub use aggregates::is_exact_aggregate;
 pub use algebra::values;
-pub use bind::TableKeys;
+pub use bind::{TableKeys, printed};
 pub use deferral::defer_errors;
 pub use empty::assume_empty;
 pub use error::{raise, to_error};
@@ -58,7 +58,8 @@ pub use functions::{
 };
 pub use limits::check_length;
 pub use local_time::{
-    StartTimes, WRITTEN_IN, in_time_zone, offset_now, origin, set_start_times, set_time_zone, written_in,
+    StartTimes, WRITTEN_IN, in_time_zone, offset_now, origin, set_start_times, set_time_zone,
+    written_in,
 };
 pub use names::{column_names, folded, of_item as item_name, quote_identifier};
 pub use optimize::{optimize, parameter_types};

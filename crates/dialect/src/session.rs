@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use datafusion::catalog::{CatalogProviderList, MemoryCatalogProviderList};
 use datafusion::common::{DFSchema, Result};
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
-use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::{Expr, ScalarUDF};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
@@ -61,6 +61,10 @@ pub fn session_state() -> SessionState {
 /// A typed expression, ready to be evaluated as it is.
 pub(crate) fn physical(expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn PhysicalExpr>> {
     create_physical_expr(expr, schema, TEMPLATE.execution_props(), &Default::default())
+}
+
+pub(crate) fn scalar_function(name: &str) -> Option<&'static Arc<ScalarUDF>> {
+    TEMPLATE.scalar_functions().get(name)
 }
 
 pub fn is_aggregate(name: &str) -> bool {

@@ -14,12 +14,14 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, JoinType, Result, not_impl_err};
 use datafusion::functions::string::expr_fn::uuid;
 use datafusion::logical_expr::utils::split_conjunction_owned;
-use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Operator, Sort, Subquery, SubqueryAlias};
+use datafusion::logical_expr::{
+    Expr, Filter, Join, LogicalPlan, Operator, Sort, Subquery, SubqueryAlias,
+};
 
 pub use self::lift::can_raise;
 use crate::algebra::{
-    any_node, balanced, columns, contains, extend, filter, inline, join, map_exprs, map_inputs, mentions,
-    named, narrow, number_rows, project, reads_only, refresh, replace, take,
+    any_node, balanced, columns, contains, extend, filter, inline, join, map_exprs, map_inputs,
+    mentions, named, narrow, number_rows, project, reads_only, refresh, replace, take,
 };
 use crate::barrier::hidden_view;
 use crate::limits::check_plan;
@@ -384,7 +386,9 @@ fn filter_derived_table(rows: LogicalPlan, conjuncts: Vec<Expr>) -> Result<Logic
         LogicalPlan::SubqueryAlias(SubqueryAlias { input, .. })
         | LogicalPlan::Sort(Sort { input, fetch: None, .. }) => columns(input.schema()),
         LogicalPlan::Projection(select) => select.expr.clone(),
-        LogicalPlan::Aggregate(node) if !node.group_expr.iter().any(|key| matches!(key, Expr::GroupingSet(_))) => {
+        LogicalPlan::Aggregate(node)
+            if !node.group_expr.iter().any(|key| matches!(key, Expr::GroupingSet(_))) =>
+        {
             node.group_expr.clone()
         }
         _ => vec![],
@@ -395,7 +399,9 @@ fn filter_derived_table(rows: LogicalPlan, conjuncts: Vec<Expr>) -> Result<Logic
         source.is_some_and(|it| it.clone().unalias().try_as_col().is_some())
     };
     let (moved, kept): (Vec<_>, _) = conjuncts.into_iter().partition(|it| {
-        it.any_column_refs() && it.column_refs().into_iter().all(is_copied) && !contains(it, is_fixed)
+        it.any_column_refs()
+            && it.column_refs().into_iter().all(is_copied)
+            && !contains(it, is_fixed)
     });
     let moved = moved.into_iter().map(|it| inline(it, rows.schema(), &sources));
     let moved = moved.collect::<Result<Vec<_>>>()?;

@@ -105,7 +105,7 @@ impl Column {
             Some(Kind::ZonedTime) => {
                 zoned_time(array, Kind::offset_of(field), format == Format::Binary)?
             }
-            Some(Kind::Array) | None => writer(array, format)?,
+            Some(Kind::Array | Kind::Name | Kind::Byte) | None => writer(array, format)?,
         };
         Ok(Self { nulls: array.logical_nulls(), writer })
     }

@@ -308,7 +308,7 @@ impl Request {
         let fields = fields.zip(written.fields()).map(|(field, written)| match Kind::of(written) {
             Some(Kind::ZonedTime) => Kind::mark_zoned(field, dialect::offset_now(&state)),
             Some(Kind::Bits) => Kind::Bits.mark(field),
-            Some(Kind::Array) | None => field,
+            Some(Kind::Array | Kind::Name | Kind::Byte) | None => field,
         });
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         Ok(Planned { state, plan, schema })

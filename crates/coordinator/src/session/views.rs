@@ -258,7 +258,7 @@ impl Session {
         let held = held.ok_or_else(|| Error::internal("a view has no query"))?;
         let described = self.interrupt.guard(self.request(&held, Vec::new()).describe_view()).await;
         let (schema, reads) = described.map_err(Error::unlocated)?;
-        let origin = dialect::origin(self.variables.time_zone(), self.start_times());
+        let origin = dialect::origin(&self.variables.time_zone(), self.start_times());
         let origin = [(dialect::WRITTEN_IN.into(), origin)];
         let schema = Arc::new(Arc::unwrap_or_clone(schema).with_metadata(origin.into()));
         let CreateView { name, replace, if_not_exists, .. } = create;

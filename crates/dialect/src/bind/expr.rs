@@ -38,7 +38,7 @@ impl Binder<'_> {
         let Parts { fields, values, .. } = parts;
         let row = DFSchema::from_unqualified_fields(fields.into(), HashMap::new())?;
         let planned = self.context.sql_to_expr(written, &row)?.unalias_nested().data;
-        let planned = kinds::apply(planned, &row, self.context)?;
+        let planned = kinds::apply(planned, &row)?;
         let bound = replace(planned, |part| values.get(&part.try_as_col()?.name).cloned())?;
         match self.own_scope()?.has_sets {
             true => without_idle_casts(bound, &self.enclosing_rows(&[])),

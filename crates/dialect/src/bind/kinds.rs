@@ -6,25 +6,23 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ExprSchema, Result};
 use datafusion::functions::core::expr_fn::get_field;
-use datafusion::logical_expr::planner::RelationPlannerContext;
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, binary_expr, cast, lit};
-use datafusion::sql::sqlparser::ast::{self, Value};
 use pivotwell_protocol::Error;
 
 use crate::error::raise;
 use crate::functions::{
-    ANY_ITEM, ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, BYTE_NUMBER, ITEM, ITEMS, Kind, LISTS, NAMED_CAST, OF_KIND,
-    TEXT, UNTYPED, item_type,
+    ANY_ITEM, ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, BYTE_NUMBER, ITEM, ITEMS, Kind, LISTS,
+    NAMED_CAST, OF_KIND, TEXT, UNTYPED, item_type,
 };
-use crate::syntax::call;
+use crate::session::scalar_function;
 use crate::typing::{is_comparison, is_quoted};
 
 /// Marks an array with fewer subscripts than dimensions, until it is known whether more follow.
 const PART: &str = "part";
 
 /// `expr` reads only columns of `row`.
-pub fn apply(expr: Expr, row: &DFSchema, context: &mut dyn RelationPlannerContext) -> Result<Expr> {
-    let mut kinds = Kinds { row, context };
+pub fn apply(expr: Expr, row: &DFSchema) -> Result<Expr> {
+    let kinds = Kinds { row };
     let applied = expr.transform_up(|part| kinds.part(part).map(Transformed::yes))?.data;
     let nothing = |part: &Expr| ITEM.call(vec![ITEMS.call(vec![part.clone()]), lit(0_i64)]);
     let closed = applied
@@ -80,7 +78,6 @@ fn with_dimensions_of(array: &DataType, to: &DataType) -> DataType {
 
 struct Kinds<'a> {
     row: &'a DFSchema,
-    context: &'a mut dyn RelationPlannerContext,
 }
 
 impl Kinds<'_> {
@@ -97,7 +94,7 @@ impl Kinds<'_> {
     }
 
     /// One node, whose operands are done.
-    fn part(&mut self, mut expr: Expr) -> Result<Expr> {
+    fn part(&self, mut expr: Expr) -> Result<Expr> {
         let mut kind = None;
         expr.apply_children(|operand| {
             kind = kind.or(kind_of(operand, self.row));
@@ -199,7 +196,9 @@ impl Kinds<'_> {
             })
         };
         Ok(match expr {
-            Expr::Cast(node) if kind == Kind::Byte && *node.field.data_type() == DataType::Int32 => {
+            Expr::Cast(node)
+                if kind == Kind::Byte && *node.field.data_type() == DataType::Int32 =>
+            {
                 BYTE_NUMBER.call(vec![*node.expr])
             }
             // A cast would hand on the mark.
@@ -211,7 +210,7 @@ impl Kinds<'_> {
     }
 
     /// An operand is a bit string, or a time with a zone.
-    fn of_scalar(&mut self, mut expr: Expr, kind: Kind) -> Result<Expr> {
+    fn of_scalar(&self, mut expr: Expr, kind: Kind) -> Result<Expr> {
         let prints = match &expr {
             Expr::Cast(node) => node.field.data_type().is_string(),
             Expr::BinaryExpr(pair) => pair.op == Operator::StringConcat && !self.suits(&expr, kind),
@@ -226,7 +225,7 @@ impl Kinds<'_> {
             {
                 call.func = datafusion::functions::unicode::character_length();
             }
-            return Ok(expr.map_children(|it| self.text(it).map(Transformed::yes))?.data);
+            return Ok(expr.map_children(|it| Ok(Transformed::yes(printed(it, self.row))))?.data);
         }
         let name = name_of(&expr);
         // A quoted constant would be read as bytes, and not as bits.
@@ -255,17 +254,16 @@ impl Kinds<'_> {
             _ => Ok(self.marked_if_suited(expr, kind)),
         }
     }
+}
 
-    fn text(&mut self, value: Expr) -> Result<Expr> {
-        Ok(match kind_of(&value, self.row) {
-            Some(Kind::Bits) => BITS_TEXT.call(vec![value]),
-            Some(Kind::ZonedTime) => {
-                let template = ast::Expr::value(Value::SingleQuotedString("OF".into()));
-                let offset = call("by_template", vec![call("now", vec![]), template]);
-                let offset = self.context.sql_to_expr(offset, self.row)?;
-                binary_expr(cast(value, TEXT), Operator::StringConcat, offset)
-            }
-            _ => value,
-        })
+/// What a value of `row` is when it is taken for text.
+pub fn printed(value: Expr, row: &DFSchema) -> Expr {
+    match (kind_of(&value, row), scalar_function("now"), scalar_function("by_template")) {
+        (Some(Kind::Bits), ..) => BITS_TEXT.call(vec![value]),
+        (Some(Kind::ZonedTime), Some(now), Some(print)) => {
+            let offset = print.call(vec![now.call(vec![]), lit("OF")]);
+            binary_expr(cast(value, TEXT), Operator::StringConcat, offset)
+        }
+        _ => value,
     }
 }

@@ -2,7 +2,9 @@
 
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{Array, AsArray, Int32Array, Int64Array, StringViewArray, StructArray};
+use datafusion::arrow::array::{
+    Array, AsArray, Int32Array, Int64Array, StringViewArray, StructArray,
+};
 use datafusion::arrow::datatypes::{DataType, Field, Fields};
 use datafusion::logical_expr::ScalarUDF;
 use pivotwell_protocol::SqlState;
@@ -14,7 +16,8 @@ use super::{Function, as_given, define, failure, print};
 const KIND: &str = "pivotwell.kind";
 const OFFSET: &str = "pivotwell.utc_offset";
 
-pub const ALL: [&Function; 8] = [&OF_KIND, &ITEMS, &ARRAY_ORDER, &BITS_TEXT, &BITS_NUMBER, &TO_NAME, &TO_BYTE, &BYTE_NUMBER];
+pub const ALL: [&Function; 8] =
+    [&OF_KIND, &ITEMS, &ARRAY_ORDER, &BITS_TEXT, &BITS_NUMBER, &TO_NAME, &TO_BYTE, &BYTE_NUMBER];
 
 const LONGEST_NAME: usize = 63;
 
@@ -44,7 +47,9 @@ impl Kind {
     }
 
     pub(crate) fn called(name: &str) -> Option<Self> {
-        [Self::Array, Self::Bits, Self::ZonedTime, Self::Name, Self::Byte].into_iter().find(|it| it.name() == name)
+        [Self::Array, Self::Bits, Self::ZonedTime, Self::Name, Self::Byte]
+            .into_iter()
+            .find(|it| it.name() == name)
     }
 
     /// Whether a value of this type can be of the kind.
@@ -167,11 +172,16 @@ pub static BITS_NUMBER: Function = LazyLock::new(|| {
 
 /// It keeps only whole characters.
 static TO_NAME: Function = LazyLock::new(|| {
-    define("__name", as_given, |_| Ok(TEXT), |args, _| {
-        strictly::<StringViewArray, _>(&[print(&args[0])?], |row| {
-            Ok(Some(&row.text(0)[..row.text(0).floor_char_boundary(LONGEST_NAME)]))
-        })
-    })
+    define(
+        "__name",
+        as_given,
+        |_| Ok(TEXT),
+        |args, _| {
+            strictly::<StringViewArray, _>(&[print(&args[0])?], |row| {
+                Ok(Some(&row.text(0)[..row.text(0).floor_char_boundary(LONGEST_NAME)]))
+            })
+        },
+    )
 });
 
 /// Of an integer it is the byte with that code, and of a text its first.
@@ -181,26 +191,37 @@ static TO_BYTE: Function = LazyLock::new(|| {
         [text] if text.is_string() || text.is_null() => Some(vec![TEXT]),
         _ => None,
     };
-    define("__byte", accepts, |_| Ok(TEXT), |args, _| {
-        let out_of_range = |_| failure(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "\"char\" out of range");
-        strictly::<StringViewArray, _>(args, |row| {
-            let byte = match *args[0].data_type() == TEXT {
-                true => read_byte(row.text(0)),
-                false => i8::try_from(row.integer(0)).map_err(out_of_range)? as u8,
-            };
-            Ok(Some(match byte {
-                0 => String::new(),
-                1..128 => char::from(byte).into(),
-                _ => format!("\\{byte:o}"),
-            }))
-        })
-    })
+    define(
+        "__byte",
+        accepts,
+        |_| Ok(TEXT),
+        |args, _| {
+            let out_of_range =
+                |_| failure(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "\"char\" out of range");
+            strictly::<StringViewArray, _>(args, |row| {
+                let byte = match *args[0].data_type() == TEXT {
+                    true => read_byte(row.text(0)),
+                    false => i8::try_from(row.integer(0)).map_err(out_of_range)? as u8,
+                };
+                Ok(Some(match byte {
+                    0 => String::new(),
+                    1..128 => char::from(byte).into(),
+                    _ => format!("\\{byte:o}"),
+                }))
+            })
+        },
+    )
 });
 
 pub static BYTE_NUMBER: Function = LazyLock::new(|| {
-    define("__byte_number", |_| Some(vec![TEXT]), |_| Ok(DataType::Int32), |args, _| {
-        strictly::<Int32Array, _>(args, |row| Ok(Some(i32::from(read_byte(row.text(0)) as i8))))
-    })
+    define(
+        "__byte_number",
+        |_| Some(vec![TEXT]),
+        |_| Ok(DataType::Int32),
+        |args, _| {
+            strictly::<Int32Array, _>(args, |row| Ok(Some(i32::from(read_byte(row.text(0)) as i8))))
+        },
+    )
 });
 
 fn read_byte(text: &str) -> u8 {

@@ -23,7 +23,7 @@ use crate::functions::time::cast_time;
 pub const WRITTEN_IN: &str = "pivotwell.written_in";
 
 /// Where and when a definition is written, as it is kept. Older ones have only the zone.
-pub fn origin(zone: Zone, times: StartTimes) -> String {
+pub fn origin(zone: &Zone, times: StartTimes) -> String {
     format!("{}@{}", zone.to_arrow(), times.transaction.timestamp_micros())
 }
 
@@ -31,9 +31,7 @@ pub fn origin(zone: Zone, times: StartTimes) -> String {
 pub fn written_in(plan: LogicalPlan, origin: &str) -> Result<LogicalPlan> {
     let mark = FieldMetadata::from(BTreeMap::from([(WRITTEN_IN.to_owned(), origin.to_owned())]));
     let marked = |part: &Expr| match part {
-        Expr::Literal(value @ ScalarValue::Utf8(Some(text)), None)
-            if may_be_time(text) =>
-        {
+        Expr::Literal(value @ ScalarValue::Utf8(Some(text)), None) if may_be_time(text) => {
             Some(Expr::Literal(value.clone(), Some(mark.clone())))
         }
         _ => None,
@@ -57,7 +55,11 @@ fn may_be_time(text: &str) -> bool {
 fn origin_of(expr: &Expr) -> Option<(&ScalarValue, Option<Zone>, Option<i64>)> {
     let Expr::Literal(text, Some(mark)) = expr else { return None };
     let mut parts = mark.inner().get(WRITTEN_IN)?.split('@');
-    Some((text, parts.next().and_then(Zone::from_arrow), parts.next().and_then(|it| it.parse().ok())))
+    Some((
+        text,
+        parts.next().and_then(Zone::from_arrow),
+        parts.next().and_then(|it| it.parse().ok()),
+    ))
 }
 
 /// Takes the marks off a typed plan.
@@ -93,7 +95,7 @@ fn pin(operand: &mut Expr, to: &DataType) {
     }
     let Some((text, Some(zone), now)) = origin_of(operand) else { return };
     let spelled_out = now.and_then(|now| {
-        let author = LocalTime { zone, now, statement_began: now };
+        let author = LocalTime { zone: zone.clone(), now, statement_began: now };
         author.relative(text.try_as_str()??, to)
     });
     let text = spelled_out.map_or(text.clone(), ScalarValue::from);

@@ -102,7 +102,9 @@ fn mark_unlisted(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let is = |token: &Token, keyword| matches!(token, Token::Word(it) if it.keyword == keyword);
     let is_name = |it: &&TokenWithSpan| {
         matches!(it.token, Token::Word(_) | Token::Period)
-            && ![Keyword::SELECT, Keyword::VALUES, Keyword::WITH].iter().any(|own| is(&it.token, *own))
+            && ![Keyword::SELECT, Keyword::VALUES, Keyword::WITH]
+                .iter()
+                .any(|own| is(&it.token, *own))
     };
     let mut at = 0;
     while let [first, second, rest @ ..] = &tokens[at.min(tokens.len())..] {

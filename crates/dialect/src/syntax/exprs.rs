@@ -430,7 +430,8 @@ fn sorted_group(written: &Function) -> Expr {
 
 /// How many of them are not NULL.
 pub fn count_known(written: &Function) -> Expr {
-    drawn_group(written).map_or_else(|| over_known("count", written), |it| call("cardinality", vec![it]))
+    drawn_group(written)
+        .map_or_else(|| over_known("count", written), |it| call("cardinality", vec![it]))
 }
 
 /// Those that are not NULL, if they or the filter are volatile. They can be computed only once, so all

@@ -176,7 +176,9 @@ fn function_call(function: &mut Function) -> Result<Option<Expr>> {
             let path = Expr::Array(Array { elem: document.split_off(1), named: true });
             Ok(Some(json_part("json_path", document.remove(0), path, name.ends_with("_text"))))
         }
-        ("percentile_cont" | "percentile_disc", _) => each_fraction(function, name == "percentile_cont"),
+        ("percentile_cont" | "percentile_disc", _) => {
+            each_fraction(function, name == "percentile_cont")
+        }
         _ if name != written => Ok(Some(call(&name, args(list)))),
         _ => Ok(None),
     }

@@ -109,10 +109,13 @@ impl Creation {
             if padded_width(field).is_some() && padded_width(&stored).is_none() {
                 stored = padded(stored, 0);
             }
-            if let Some(kind @ (Kind::Array | Kind::Bits | Kind::Name | Kind::Byte)) =
-                Kind::of(query.schema().field(position))
-            {
-                stored = kind.mark(stored);
+            match Kind::of(query.schema().field(position)) {
+                Some(Kind::ZonedTime) => {
+                    return Err(Error::unsupported("storing a time with time zone")
+                        .with_hint("Store now(), or cast it to time or text."));
+                }
+                Some(kind) => stored = kind.mark(stored),
+                None => {}
             }
             fields.push(stored);
             constraints.lengths.push(declared.length);

@@ -14,11 +14,11 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
 use pivotwell_catalog::{Layout, Rounding, Table, TableDefinition};
-use pivotwell_dialect::{Json, Kind};
 use pivotwell_dialect::{
-    FIT_LENGTH, FIT_SCALE, SCHEMA, TO_CHARACTER, folded, is_plain_numeric, padded_width,
+    FIT_LENGTH, FIT_SCALE, SCHEMA, TO_CHARACTER, folded, is_plain_numeric, padded_width, printed,
     provisional_type, quote_identifier, to_error, written_cast, written_in,
 };
+use pivotwell_dialect::{Json, Kind};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::creation::query;
@@ -208,7 +208,7 @@ impl Insertion {
             let value = match self.positions[..given].iter().position(|&filled| filled == position)
             {
                 Some(at) => Expr::from(source.schema().qualified_field(at)),
-                None => self.convert(default(position), position)?,
+                None => self.convert(default(position), source.schema(), position)?,
             };
             let value = match self.layout.constraints.lengths.get(position) {
                 Some(&Some(most)) => FIT_LENGTH.call(vec![value, lit(i64::from(most))]),
@@ -237,10 +237,10 @@ impl Insertion {
         let assigned = |value: Expr, (row, at): (usize, usize), input: &DFSchema| {
             let position = self.positions[at];
             if self.defaulted.contains(&(row, at)) {
-                return self.convert(default(position), position);
+                return self.convert(default(position), input, position);
             }
             check_assignable(&value.get_type(input).map_err(to_error)?, self.field(position))?;
-            self.convert(value, position)
+            self.convert(value, input, position)
         };
         let (values, input) = match source {
             LogicalPlan::Values(mut node) => {
@@ -267,8 +267,9 @@ impl Insertion {
     }
 
     /// A value in its column's type. It is rounded only to a scale that was declared.
-    fn convert(&self, value: Expr, position: usize) -> Result<Expr> {
+    fn convert(&self, value: Expr, input: &DFSchema, position: usize) -> Result<Expr> {
         let wanted = self.field(position).data_type();
+        let value = if wanted.is_string() { printed(value, input) } else { value };
         let rounding = self
             .layout
             .constraints

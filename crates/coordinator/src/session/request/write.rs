@@ -147,7 +147,10 @@ impl Request {
         match *statement {
             ast::Statement::CreateTable(create) => {
                 parameters::check_none(&create.columns)?;
-                let origin = pivotwell_dialect::origin(self.viewer.variables.time_zone(), self.viewer.times);
+                let origin = pivotwell_dialect::origin(
+                    &self.viewer.variables.time_zone(),
+                    self.viewer.times,
+                );
                 Creation::of(create, &self.statement.text, &origin)
                     .map(|(it, source)| Kind::Create(it, source))
             }
