@@ -5,6 +5,7 @@
 //! have written is named nowhere.
 
 mod checksums;
+mod pages;
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
 use parquet::basic::{Compression, Encoding, Type};
 use parquet::errors::ParquetError;
@@ -25,6 +27,7 @@ use parquet::schema::types::SchemaDescriptor;
 use pivotwell_protocol::{Bytes, Csv, Error, Failure, File, Rows, SqlState, WrittenFile};
 
 use self::checksums::CheckedWriter;
+use self::pages::TightPages;
 use crate::batch::cast_strictly;
 use crate::csv::{Print, encode_header, encode_rows};
 use crate::disk::unwritable;
@@ -289,9 +292,14 @@ fn begin(draft: Box<dyn Draft>, schema: &SchemaRef) -> Result<Parquet> {
         .set_dictionary_page_size_limit(DICTIONARY_BYTES);
     let (is_for_scans, out, schema) = (draft.is_for_scans(), Lent(Some(draft)), schema.clone());
     let writer = match is_for_scans {
-        true => ArrowWriter::try_new(out, schema, Some(for_scans(portable, &leaves).build()))
-            .map(Box::new)
-            .map(Parquet::Stored),
+        true => {
+            let options = ArrowWriterOptions::new()
+                .with_properties(for_scans(portable, &leaves).build())
+                .with_page_store_factory(Arc::new(TightPages::default()));
+            ArrowWriter::try_new_with_options(out, schema, options)
+                .map(Box::new)
+                .map(Parquet::Stored)
+        }
         false => {
             CheckedWriter::new(out, schema, portable.build()).map(Box::new).map(Parquet::Exported)
         }
