@@ -28,13 +28,32 @@ pub fn set_limits(batch_bytes: usize, row_bytes: usize) {
     ROW_BYTES.store(row_bytes, Relaxed);
 }
 
+/// Raises the bound on a batch until it is dropped, for a plan that cannot start again with fewer rows.
+pub struct LargeBatches(usize);
+
+impl LargeBatches {
+    pub fn allow() -> Self {
+        Self(BATCH_BYTES.fetch_max(64 << 20, Relaxed))
+    }
+}
+
+impl Drop for LargeBatches {
+    fn drop(&mut self) {
+        BATCH_BYTES.store(self.0, Relaxed);
+    }
+}
+
 pub fn batch_limit() -> usize {
     BATCH_BYTES.load(Relaxed)
 }
 
+pub fn row_limit() -> usize {
+    ROW_BYTES.load(Relaxed)
+}
+
 /// Fails if so many rows may not have so many bytes.
 pub fn check(rows: usize, bytes: usize) -> Result<()> {
-    let row_limit = ROW_BYTES.load(Relaxed);
+    let row_limit = row_limit();
     if bytes <= if rows > 1 { batch_limit() } else { row_limit } {
         return Ok(());
     }

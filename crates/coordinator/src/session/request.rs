@@ -118,6 +118,7 @@ impl Request {
         let Planned { state, plan, schema } = self.pin_and_plan().await?;
         let failure = |error| conceal_for(&plan, to_error(error));
         let may_set = state.scalar_functions().contains_key(SET_CONFIG);
+        let _large = dialect::size::LargeBatches::allow();
         let running = stream::once(async {
             let wanted = once::without_unwanted(plan.clone())?;
             run_locally(once::with_marked_computed(wanted, &state).await?, state).await

@@ -1,0 +1,12 @@
+# c34: a query of no table failed for a row of 640 B
+
+**How it showed.** `repeat(md5(i::text), 20)` over `unnest(range(20000))` ended in `53200 a row of 640 B is too large`.
+
+**Cause.** The coordinator runs such a query itself, under the bound of 4 MiB that is meant for constants. It cannot start
+again with smaller batches, as a worker does.
+
+**Fix.** While it runs, a batch may have 64 MiB. The statement's own limit on memory holds as before.
+
+**Test.** `test_c34_…` in `tests/bugs/test_budgets.py`.
+
+**Cost.** None. Full batches of values of over 8 KiB still fail there.
