@@ -59,7 +59,7 @@ pub fn to_error(error: DataFusionError) -> Error {
     translate(&error)
 }
 
-fn translate(error: &DataFusionError) -> Error {
+pub(crate) fn translate(error: &DataFusionError) -> Error {
     use DataFusionError as E;
     match error {
         E::Context(_, cause) => translate(cause),

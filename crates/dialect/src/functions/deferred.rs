@@ -17,7 +17,7 @@ use pivotwell_protocol::Error;
 
 use super::arguments::TEXT;
 use super::{Definition, Function, Returns, as_given};
-use crate::error::{raise, to_error};
+use crate::error::{raise, translate};
 
 pub const ALL: [&Function; 4] = [&VALUE_OF, &ERROR_OF, &MAY_HOLD, &CHECKED];
 
@@ -82,13 +82,15 @@ impl Attempt {
     /// Halves the rows until each that fails is alone. An error that is not about a value is raised.
     pub fn evaluate(self, expr: &dyn PhysicalExpr, rows: &RecordBatch) -> Result<ArrayRef> {
         let count = rows.num_rows();
-        let error = match expr.evaluate(rows).and_then(|it| it.into_array(count)) {
+        let raised = match expr.evaluate(rows).and_then(|it| it.into_array(count)) {
             Ok(_) if self == Self::Error => return Ok(new_null_array(&TEXT, count)),
             Ok(values) => return Ok(values),
-            Err(error) => to_error(error),
+            Err(raised) => raised,
         };
+        let error = translate(&raised);
         if !["21", "22"].iter().any(|class| error.state.as_str().starts_with(class)) || count == 0 {
-            return Err(raise(error));
+            // As it is, since it may say how to try again: with fewer rows, or with more memory.
+            return Err(raised);
         }
         if count > 1 {
             let halves = [rows.slice(0, count / 2), rows.slice(count / 2, count - count / 2)];

@@ -71,13 +71,14 @@ impl Pairs {
         self.build.truncate(count);
     }
 
-    /// Takes as many from the front as fit in a batch, and at least one.
-    pub fn take_batch(&mut self, probe: Option<&Measured>, build: &Measured) -> Self {
+    /// Takes as many from the front as fit in a batch of up to `most` rows, and at least one.
+    pub fn take_batch(&mut self, probe: Option<&Measured>, build: &Measured, most: usize) -> Self {
         let sides = || {
             let sides = [(probe, &self.probe), (Some(build), &self.build)].into_iter();
             sides.filter_map(|(side, rows)| side.zip((!rows.is_empty()).then_some(rows)))
         };
-        if sides().map(|(side, _)| side.widest()).sum::<usize>() * self.len() <= MAX_BATCH_BYTES {
+        let widest: usize = sides().map(|(side, _)| side.widest()).sum();
+        if self.len() <= most && widest * self.len() <= MAX_BATCH_BYTES {
             return std::mem::take(self);
         }
         let mut bytes = 0;
@@ -85,7 +86,7 @@ impl Pairs {
             bytes += sides().map(|(side, rows)| side.width(rows[at])).sum::<usize>();
             bytes <= MAX_BATCH_BYTES
         };
-        let count = (0..self.len()).take_while(fits).count().max(1);
+        let count = (0..self.len().min(most)).take_while(fits).count().max(1);
         let front = |rows: &mut Vec<u32>| rows.drain(..count.min(rows.len())).collect();
         Self { probe: front(&mut self.probe), build: front(&mut self.build) }
     }

@@ -202,7 +202,8 @@ impl Pass {
         if matching.candidates.is_empty() {
             matching.candidates = self.more_candidates(&mut matching);
         }
-        let mut pairs = matching.candidates.take_batch(Some(&matching.probe), &self.table.rows);
+        let mut pairs =
+            matching.candidates.take_batch(Some(&matching.probe), &self.table.rows, self.step_rows);
         let Some(&last_row) = pairs.probe.last() else {
             self.state = self.after_matching(*matching);
             return Ok(Step::Busy);
@@ -300,7 +301,7 @@ impl Pass {
         if verdicts.queue.is_empty() {
             return Ok(if probe.is_some() { Step::Hungry } else { Step::Done });
         }
-        let rows = verdicts.queue.take_batch(probe, &self.table.rows);
+        let rows = verdicts.queue.take_batch(probe, &self.table.rows, self.step_rows);
         let sources = Sources {
             probe: probe.map(|probe| &probe.batch),
             build: &self.table.rows.batch,
