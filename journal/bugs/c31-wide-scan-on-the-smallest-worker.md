@@ -1,12 +1,14 @@
-# c31: a scan of 40 stored texts is refused now and then on 192 MiB (open)
+# c31: a scan of 40 stored texts was refused now and then on 192 MiB
 
-**How it showed.** The first test of c26 failed on a loaded machine, and so had its like with `bytea`. The merge that c26 mended
-went well. But a later scan asked for 37 MiB, for a page of each column, and was refused though it had the worker to itself.
+**How it showed.** On a loaded machine a scan asked for 37 MiB, for a page of each column, and was refused though it had the worker
+to itself. A file of 60 texts in pyarrow's pages failed every time.
 
-**Cause.** Not isolated. Such a worker can reserve 48 MiB, and only if the process has that much room. What earlier attempts have
-left resident seems to decide.
+**Cause.** A scan held a page of every column at once, and could do with no less. Such a worker can reserve 48 MiB, and only if the
+process has that much room.
 
-**Test.** `test_c31_…` in `tests/bugs/test_stability.py` is that test, unchanged and expected to fail. The test of c26 now
-computes the same rows and scans none.
+**Fix.** A scan whose pages are refused, or would take over half the pool, decodes one column after another into a spill file. It
+then reads their batches side by side (`scan/staged.rs`). So it needs the pages of one column, however many there are.
 
-**Not tried.** A scan that runs alone could take from the margin, as a sort's merge does. Smaller pages in wide stored files would do too.
+**Tests.** `test_c31_…` in `tests/bugs/test_budgets.py` and in `test_stability.py`.
+
+**Cost.** Such a row group is written to disk and read again, and a filter spares none of its decoding.

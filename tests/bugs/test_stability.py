@@ -23,7 +23,6 @@ from harness import s3
 from harness.bystander import MemoryWatch
 from harness.cluster import Cluster, wait_until
 from harness.scenes import repeating
-from tests.bugs import known_issue
 
 MIB = 1 << 20
 #: Far more than a coordinator's limits allow one user. One that passes it is killed, to spare the
@@ -370,7 +369,6 @@ def test_c26_many_keys_of_text_are_merged_in_little_memory(tmp_path, sql, rows):
         assert run(cluster, f"SELECT count(*) FROM ({sql}) x") == [(rows,)]
 
 
-@known_issue("a scan of 40 stored texts fails now and then with 53200 on 192 MiB", strict=False)
 @on_many_keys
 def test_c31_a_wide_stored_table_is_scanned_after_other_work(tmp_path, sql, rows):
     columns = ", ".join(f"md5((v + {at})::text) AS c{at}" for at in range(40))

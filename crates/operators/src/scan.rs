@@ -7,6 +7,8 @@
 //!            -> decode the other columns, for the survivors only if they are few (row_group)
 //! ```
 //!
+//! If there is no room for a page of every column, the columns go through the disk (staged).
+//!
 //! - A file is read only if it is as the query listed it. That is checked before each batch is
 //!   yielded, since a limit may take any batch for the last.
 //! - Statistics and runtime filters only save work. The exact filters see every row that is left.
@@ -37,6 +39,7 @@ mod rules;
 mod sieve;
 mod snappy;
 mod splitter;
+mod staged;
 mod stored_form;
 mod table_sample;
 #[cfg(test)]
@@ -74,6 +77,7 @@ use self::prune::{Pruner, Wanted};
 use self::row_group::{Progress, RowGroupScan};
 pub use self::rules::Rules;
 use self::sieve::Sieve;
+use self::staged::StagedScan;
 use self::text::Text;
 use crate::csv::Decoder;
 use crate::exec::{Batches, Exec};
@@ -86,6 +90,8 @@ const BATCH_BYTES: usize = 2 << 20;
 
 /// Pages that take more than such a share of the pool are split, even if there is room for them.
 const WHOLE_PAGES_IN_POOL: usize = 5;
+/// Pages that take more than such a share would leave too little for the operators that follow.
+const OPEN_PAGES_IN_POOL: usize = 2;
 const LARGEST_VALUES_IN_POOL: usize = 10;
 
 /// What to scan. Columns are named by their position in `fields`.
@@ -160,8 +166,14 @@ struct Cursor {
     sieve: Sieve,
     reservation: MemoryReservation,
     input: Input,
-    reading: Option<(OpenFile, RowGroupScan)>,
+    reading: Option<(OpenFile, Reading)>,
     decoder: Option<OwnedSemaphorePermit>,
+}
+
+/// How one row group is read.
+enum Reading {
+    Direct(Box<RowGroupScan>),
+    Staged(Box<StagedScan>),
 }
 
 enum Input {
@@ -255,7 +267,10 @@ impl Cursor {
             if ahead.awaits_footers() {
                 ahead.advance(&mut Context::from_waker(Waker::noop()))?;
             }
-            let progress = reading.step(file, &self.shape, &self.sieve);
+            let progress = match reading {
+                Reading::Direct(it) => it.step(file, &self.shape, &self.sieve),
+                Reading::Staged(it) => it.step(file, &self.shape, &self.sieve),
+            };
             if !matches!(progress, Ok(Progress::Working)) {
                 file.handle.ranges().verify_unchanged().map_err(raise)?;
             }
@@ -285,22 +300,32 @@ impl Cursor {
     fn begin(&mut self, file: OpenFile, wanted: Wanted) -> Result<()> {
         let Self { shape, sieve, reservation, .. } = self;
         let used = |field: &usize| sieve.reads(*field) || shape.scan.output.contains(field);
-        let roots = &file.binding.roots;
-        let roots: Vec<_> = (0..roots.len()).filter(used).filter_map(|at| roots[at]).collect();
+        let fields: Vec<_> = (0..file.binding.roots.len()).filter(used).collect();
+        let roots: Vec<_> = fields.iter().filter_map(|&at| file.binding.roots[at]).collect();
         pages::check_codecs(&file, wanted.row_group, &roots)?;
         let footprint = pages::footprint(&file, wanted.row_group, &roots);
-        let whole = footprint.bytes <= shape.pool_bytes / WHOLE_PAGES_IN_POOL
-            && reservation.try_resize(footprint.bytes).is_ok();
-        if !whole {
-            if footprint.bytes_if_split > shape.pool_bytes {
-                return Err(pages::too_large(&file, footprint.bytes_if_split));
+        let fits = |bytes, share| {
+            bytes <= shape.pool_bytes / share && reservation.try_resize(bytes).is_ok()
+        };
+        let whole = fits(footprint.bytes, WHOLE_PAGES_IN_POOL);
+        let at_once = whole || fits(footprint.bytes_if_split, OPEN_PAGES_IN_POOL);
+        // It does not pay to stage the columns if one of them takes most of the room by itself.
+        let is_staged = !at_once && footprint.bytes_if_staged <= footprint.bytes_if_split / 3 * 2;
+        if !at_once {
+            let least =
+                if is_staged { footprint.bytes_if_staged } else { footprint.bytes_if_split };
+            if least > shape.pool_bytes {
+                return Err(pages::too_large(&file, least));
             }
-            reservation.try_resize(footprint.bytes_if_split)?;
+            reservation.try_resize(least)?;
         }
         shape.splits_pages = !whole && footprint.bytes_if_split != footprint.bytes;
         shape.batch_rows =
             (BATCH_BYTES / footprint.row_bytes.max(1)).clamp(1, shape.most_batch_rows);
-        let reading = RowGroupScan::new(&file, wanted, shape, sieve)?;
+        let reading = match is_staged {
+            true => Reading::Staged(Box::new(StagedScan::new(wanted, fields, shape)?)),
+            false => Reading::Direct(Box::new(RowGroupScan::new(&file, wanted, shape, sieve)?)),
+        };
         self.reading = Some((file, reading));
         Ok(())
     }

@@ -58,6 +58,11 @@ impl Measured {
     }
 }
 
+pub fn widest_row(batch: &RecordBatch) -> usize {
+    let (fixed, widths) = measure_rows(batch);
+    fixed as usize + widths.into_iter().max().unwrap_or(0) as usize
+}
+
 /// The bytes that every row has, and what each has beyond them, if any do.
 fn measure_rows(batch: &RecordBatch) -> (u32, Vec<u32>) {
     let (mut fixed, mut widths) = (0, Vec::new());

@@ -30,7 +30,8 @@ mod slots;
 mod spill;
 mod table;
 
-pub use batches::compact;
+pub(crate) use batches::shed_strings;
+pub use batches::{compact, widest_row};
 pub use exec::{BuildSide, JoinCounters, JoinExec, MarkSink};
 pub use multiway::{Chain, MultiwayExec};
 pub(crate) use slots::prefetch;

@@ -3,6 +3,7 @@
 //! A page is decompressed whole, and some writers make pages of a hundred megabytes. The footer
 //! does not say how large they are.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use datafusion::common::{DataFusionError, Result};
@@ -25,6 +26,8 @@ pub(super) struct Footprint {
     /// What the decoders hold at most, and what they hold if large pages are split.
     pub bytes: usize,
     pub bytes_if_split: usize,
+    /// The same if also only one top-level column is decoded at a time.
+    pub bytes_if_staged: usize,
     /// The mean size of a decoded row, where the rows are widest.
     pub row_bytes: usize,
 }
@@ -52,14 +55,14 @@ pub(super) fn too_large(file: &OpenFile, bytes: usize) -> DataFusionError {
     let message = format!("cannot read {location}: its pages would take {bytes} of memory");
     fail(
         Error::new(SqlState::OUT_OF_MEMORY, message)
-            .with_hint("Read fewer columns, write smaller pages, or raise --worker-memory."),
+            .with_hint("Write smaller pages, or raise --worker-memory."),
     )
 }
 
 pub(super) fn footprint(file: &OpenFile, row_group: usize, roots: &[usize]) -> Footprint {
     let group = file.footer.metadata().row_group(row_group);
     let (mut whole, mut split, mut row_bytes) = (Need::default(), Need::default(), 0usize);
-    let mut beside = 0;
+    let (mut beside, mut by_root) = (0, HashMap::<_, usize>::new());
     for chunk in chunks(file, row_group, roots) {
         let size = chunk.uncompressed_size().max(0) as usize;
         let worth_a_look = size > SMALL_CHUNK_BYTES || chunk.column_type() == Type::BYTE_ARRAY;
@@ -71,7 +74,7 @@ pub(super) fn footprint(file: &OpenFile, row_group: usize, roots: &[usize]) -> F
             vec![Header::assumed(size.min(most))]
         });
         whole.add(&pages, size, |_| None);
-        split.add(&pages, size, |page| can_cut(chunk, page));
+        let held = split.add(&pages, size, |page| can_cut(chunk, page));
 
         let rows = group.num_rows().max(1) as usize;
         let values_a_row = (chunk.num_values().max(0) as usize / rows).max(1);
@@ -82,14 +85,17 @@ pub(super) fn footprint(file: &OpenFile, row_group: usize, roots: &[usize]) -> F
             _ => 0,
         };
         let widest = value_bytes.unwrap_or(0).max(fixed_bytes).saturating_mul(values_a_row);
-        beside += mended_bytes(chunk) + fixed_bytes;
+        let own = mended_bytes(chunk) + fixed_bytes;
+        beside += own;
+        *by_root.entry(chunk.column_path().parts().first()).or_default() += held + own;
         row_bytes = row_bytes.saturating_add(widest.max(size / rows));
     }
     let on_the_spot = !file.handle.ranges().is_near() && !file.handle.has_any();
     let blocks = if on_the_spot && !roots.is_empty() { BLOCKS_BYTES } else { 0 };
+    let bytes_if_staged = by_root.into_values().max().unwrap_or(0) + split.compressed + blocks;
     let [bytes, bytes_if_split] =
         [whole, split].map(|need| need.held + need.compressed + beside + blocks);
-    Footprint { bytes, bytes_if_split, row_bytes }
+    Footprint { bytes, bytes_if_split, bytes_if_staged, row_bytes }
 }
 
 #[derive(Default)]
@@ -100,8 +106,13 @@ struct Need {
 }
 
 impl Need {
-    /// Adds a column chunk of `size` bytes. `cut` answers as [`can_cut`] does.
-    fn add(&mut self, pages: &[Header], size: usize, cut: impl Fn(&Header) -> Option<bool>) {
+    /// Adds a column chunk of `size` bytes, and returns what it holds. `cut` answers as [`can_cut`] does.
+    fn add(
+        &mut self,
+        pages: &[Header],
+        size: usize,
+        cut: impl Fn(&Header) -> Option<bool>,
+    ) -> usize {
         let (mut dictionary, mut data) = (0, 0);
         for page in pages {
             let held = match (page.kind, cut(page)) {
@@ -120,6 +131,7 @@ impl Need {
             }
         }
         self.held += dictionary + data;
+        dictionary + data
     }
 }
 
