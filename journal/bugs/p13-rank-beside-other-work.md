@@ -1,10 +1,21 @@
-# p13: a `rank()` that can spill fails with 53200 beside other work (open)
+# p13: a `rank()` that can spill failed with 53200 beside other work
 
 **Showed.** Twelve times in five runs of the check of promises on workers of 192 MiB, with no fault, and never on 256 MiB.
 
-**Cause.** Not isolated. The suspects were pages of code (o9), other queries' programs (c9) and batches too large to merge (c11).
-All three have been fixed since.
+**Cause.** That of [o9](o9-resident-code.md) is enough: the budget kept room for the most code that had ever been resident, also for an
+attempt that ran alone. On `2a11e0a` the query passes with 132 MiB of code resident, and fails every time with 136. In a busy
+worker other memory would lower that threshold. The check's own failures could not be brought back, so that they had no other cause is not shown.
 
-**Tried.** The calm scenario with seed 170 on 192 MiB ran once on `2a11e0a` and once on `8345ee1`, and met no 53200 on either.
-`test_p13_a_rank_spills_beside_other_work_on_a_worker_that_has_run_much_code` runs that query three at a time, with 124 MiB of code
-resident. It passed three times of three on both. So nothing yet fails without those fixes, and the bug is not called fixed.
+Reading found three more ways in which other tasks could fail a query that fits:
+
+- An attempt that the allocator refused while it was alone failed at once. Only one that the pool refused tried smaller batches.
+- If the worker's other attempts did not end within 15 s, the attempt never ran alone, and yet its twelfth such try failed the query.
+- It was taken to have been alone if those who had come in beside it had just left.
+
+**Fix.** o9's. And now each refusal leads to smaller batches, a try that never had the worker is not counted, and one
+beside which another attempt took memory is made again.
+
+**Tests.** `test_p13_…` in `tests/bugs/test_operators.py`, with 140 MiB of code, fails on `2a11e0a`. `p13_a_task_outwaits_those_that_have_the_memory`
+in the simulator's stories. The first and the third way have no test of their own.
+
+**Cost.** A query that cannot fit is tried up to twice more. Beside an attempt that never ends, it waits and does not fail.

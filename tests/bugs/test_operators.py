@@ -14,7 +14,6 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster
-from tests.bugs import known_issue
 
 SMALLEST = "192MiB"
 NOT_SUPPORTED = "0A000"
@@ -339,13 +338,13 @@ def test_o11_carries_pass_from_partial_sums_to_the_total(roomy):
     assert outcome(roomy, big) == [(10**17 + decimal.Decimal("0.5"),)]
 
 
-@known_issue("a rank() that can spill fails now and then with 53200 on 192 MiB", strict=False)
-def test_p13_a_rank_spills_beside_other_work_on_a_worker_that_has_run_much_code(small):
+@pytest.mark.parametrize("code_mib", [124, 140])
+def test_p13_a_rank_spills_beside_other_work_on_a_worker_that_has_run_much_code(small, code_mib):
     rows = "SELECT i, i % 7 AS g, md5(i::text) AS pad FROM generate_series(1, 200000) s(i)"
     ranks = f"""SELECT a.i, rank() OVER (PARTITION BY b.g % 2 ORDER BY repeat(a.pad, 24)) AS r
         FROM ({rows}) a LEFT JOIN ({rows}) b USING (i)"""
     sql = f"SELECT count(i), min(r) FROM ({ranks}) q"
-    make_code_resident(small.workers[0].pid, 124 << 20)
+    make_code_resident(small.workers[0].pid, code_mib << 20)
     with ThreadPoolExecutor(3) as threads:
         assert list(threads.map(outcome, [small] * 6, [sql] * 6)) == [[(200_000, 1)]] * 6
 

@@ -126,6 +126,10 @@ impl Run {
                 if !self.shun(cx, attempt.worker) && is_final {
                     return self.fail(error);
                 }
+                // The task has waited in vain for the worker's other tasks to end. They will.
+                if error.state == SqlState::INSUFFICIENT_RESOURCES {
+                    return;
+                }
                 error
             }
             Failure::Cancelled => Error::internal(format!("{id} was cancelled by nobody")),

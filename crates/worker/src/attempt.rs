@@ -191,7 +191,7 @@ impl Attempt {
         loop {
             node.disk.check(query)?;
             let (company, pool) = self.take_seat(node, wanted, insists).await?;
-            let mut batch_rows = 0;
+            let (mut batch_rows, intrusions) = (0, node.governor.intrusions());
             let tried = AssertUnwindSafe(async {
                 let program;
                 (program, batch_rows) = self.query.program(node, stage).map_err(raise)?;
@@ -221,14 +221,18 @@ impl Attempt {
                 (_, Failure::Worker(error)) if error.state == SqlState::OUT_OF_MEMORY => {
                     if wanted == Company::Alone && company != wanted && !insists {
                         insists = true;
-                    } else if wanted == Company::Alone
-                        && breach.is_none()
-                        && batch_rows > NARROW_BATCH_ROWS
-                    {
+                    } else if wanted == Company::Alone && batch_rows > NARROW_BATCH_ROWS {
                         // A merge of spilled runs holds a batch of each, and cannot spill those.
+                        // It reserves only some, so the allocator may be the one to refuse.
                         self.query.narrow(stage, (batch_rows / 16).max(NARROW_BATCH_ROWS));
                     } else if wanted == Company::Alone {
-                        return Err(self.out_of_memory(node, company, error.message));
+                        let was_disturbed = node.governor.intrusions() != intrusions;
+                        return Err(self.out_of_memory(
+                            node,
+                            company,
+                            was_disturbed,
+                            error.message,
+                        ));
                     }
                     tracing::info!(%query, %attempt, cause = error.message, "starts again alone");
                     wanted = Company::Alone;
@@ -299,7 +303,13 @@ impl Attempt {
 
     /// If a large broadcast took the room, the join can do without. Otherwise nothing is left to
     /// try, unless other attempts would not make way.
-    fn out_of_memory(&self, node: &Node, company: Company, cause: String) -> Failure {
+    fn out_of_memory(
+        &self,
+        node: &Node,
+        company: Company,
+        was_disturbed: bool,
+        cause: String,
+    ) -> Failure {
         let broadcasts = self.task.fragment.joins().filter(|join| join.build.broadcast.is_some());
         let sizes = broadcasts.map(|join| (JoinTable::memory_needed(join.build.size), join.id));
         if let Some((needed, join)) = sizes.max()
@@ -307,14 +317,17 @@ impl Attempt {
         {
             return Failure::Refused { join, needed, available: Bytes(0) };
         }
+        if company != Company::Alone {
+            let error = Error::new(SqlState::INSUFFICIENT_RESOURCES, "other tasks have the memory");
+            return Failure::Worker(error.with_detail(cause));
+        }
         let message = format!("the query needs more than a worker's {}", node.hello.memory_budget);
         let error = Error::new(SqlState::OUT_OF_MEMORY, message).with_detail(cause).with_hint(
             "Look for an aggregate that collects many rows into one value, or for very large \
              values in a file. Else raise --worker-memory.",
         );
-        let had_all = company == Company::Alone
-            && !node.governor.has_anyone_standing()
-            && node.wear() != Wear::Heavy;
+        let had_all =
+            !was_disturbed && !node.governor.has_anyone_standing() && node.wear() != Wear::Heavy;
         let error = self.with_its_files(error);
         if had_all { Failure::Query(error) } else { Failure::Worker(error) }
     }

@@ -387,6 +387,24 @@ fn a_worker_that_failed_in_passing_is_preferred_to_one_that_keeps_failing() {
 }
 
 #[test]
+fn p13_a_task_outwaits_those_that_have_the_memory() {
+    let (mut story, mut refusals) = (Story::in_stored_scan(), 0);
+    while story.outcome.is_none() {
+        while !story.running.is_empty() {
+            let (worker, task) = story.running.remove(0);
+            refusals += 1;
+            let error = Error::new(SqlState::INSUFFICIENT_RESOURCES, "other tasks have the memory");
+            match refusals < 1000 {
+                true => story.end(worker, &task, Err(Failure::Worker(error))),
+                false => story.finish(worker, &task),
+            }
+        }
+        story.hear_only(&WORKERS);
+    }
+    assert_eq!(story.outcome, Some(Ok(())));
+}
+
+#[test]
 fn an_idle_worker_scans_the_files_of_slow_holders() {
     let mut story = Story::in_stored_scan();
     assert!(story.running.iter().all(|(worker, _)| *worker != WORKERS[2]));

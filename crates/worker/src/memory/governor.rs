@@ -49,6 +49,7 @@ pub struct Governor {
     /// The same for users whom the attempts of others keep from one, however often those yield.
     guest_room: Arc<Semaphore>,
     last_seated: Mutex<Instant>,
+    intrusions: AtomicUsize,
     shares: Mutex<Vec<Weak<Share>>>,
 }
 
@@ -84,6 +85,7 @@ impl Governor {
             broadcast_bytes: AtomicUsize::new(0),
             guest_room: Arc::new(Semaphore::new(MOST_GUESTS)),
             last_seated: Mutex::new(Instant::now()),
+            intrusions: AtomicUsize::new(0),
             shares: Mutex::default(),
         }
     }
@@ -153,6 +155,12 @@ impl Governor {
     pub fn has_anyone_standing(&self) -> bool {
         self.standing_room.available_permits() < self.budget.seats
             || self.guest_room.available_permits() < MOST_GUESTS
+    }
+
+    /// It grows whenever an attempt that has company takes more than the least. If it does so while
+    /// another is to be alone, that one has not had all the memory.
+    pub fn intrusions(&self) -> usize {
+        self.intrusions.load(Relaxed)
     }
 
     /// Memory for a broadcast, or else how much it could have had.
@@ -299,6 +307,7 @@ impl MemoryPool for Share {
             return Err(refusal(reservation, bytes));
         }
         self.held.fetch_add(cost, Relaxed);
+        governor.intrusions.fetch_add(usize::from(self.company == Company::Others), Relaxed);
         Ok(())
     }
 
