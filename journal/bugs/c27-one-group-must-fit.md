@@ -1,9 +1,17 @@
-# c27, L14: the values of one group must fit in a worker (open)
+# c27, L14: the values of one group had to fit in a worker
 
-**How it showed.** The median of 30 million doubles, on a worker of 192 MiB, fails with 53200. The budget holds.
+**How it showed.** The median of 30 million doubles failed with 53200 on a worker of 192 MiB. So did `count(DISTINCT …)` beside `avg`
+or under `ROLLUP`, as soon as one task's values of a group passed the largest row, 4.8 MiB there.
 
-**Cause.** An aggregate spills group by group, and a median keeps all the values of its group.
+**Cause.** Such a call keeps a group's values as its state. A state travels as one row, and an aggregate spills only group by group.
 
-**Tests.** `test_c27_…` in `tests/bugs/test_admitted.py`, expected to fail.
+**Fix.** A partial aggregate with such a call is run over portions of its input, so each row of states stays small
+(`compile/aggregate/portions.rs`). A final one that has run out of memory takes its states apart, sorts the values on disk, and reads
+them in order (`sorted.rs`). That serves `median`, `percentile_cont`, and `DISTINCT` in `count` and the exact aggregates of one argument.
 
-**Tried.** Nothing.
+**Tests.** `test_c27_…` in `tests/bugs/test_admitted.py` and `test_budgets.py`.
+
+**Cost.** None until a portion is full, at half the largest row. The sort runs on one worker, which it has to itself.
+
+**Left.** `array_agg` and `string_agg` yield the group as one value, which must fit. `percentile_disc` and `mode` are computed from
+such a list, and a window's `median` or `DISTINCT` holds its frame. [The documents](../../docs/memory.md#what-is-not-promised) say so.

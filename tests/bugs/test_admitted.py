@@ -45,7 +45,6 @@ def test_p27_a_query_outlives_a_pause_of_its_coordinator(tmp_path):
             assert connection.execute("MOVE ALL IN c").statusmessage == f"MOVE {ROWS - 1}"
 
 
-@known_issue("an aggregate fails with 53200 if the values of one group outgrow a worker")
 def test_c27_the_median_of_one_large_group_spills(tmp_path):
     sql = "SELECT median(n::float8) FROM generate_series(1, 30000001) g(n)"
     with Cluster(tmp_path, workers=1, slots=1, memory="192MiB") as cluster:
@@ -281,7 +280,6 @@ def test_q88_array_has_finds_a_constant_among_stored_numerics(tmp_path):
 
 
 @pytest.mark.long
-@known_issue("a join on wide keys can fail with 53200 on 192 MiB for a row of 512 B", strict=False)
 def test_c32_a_calm_run_on_the_smallest_workers_refuses_no_row():
     """It was seen once, with this seed."""
     flags = ["--scenario", "calm", "--seed", "5519", "--seconds", "30", "--mib", "192"]

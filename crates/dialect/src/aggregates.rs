@@ -5,6 +5,7 @@
 
 mod accumulate;
 mod bits;
+mod collectors;
 mod distinct;
 mod exact;
 mod extremes;
@@ -30,6 +31,7 @@ use datafusion::logical_expr::{
 
 use self::accumulate::{Groups, Single, Total};
 use self::bits::Tally;
+pub use self::collectors::{Collector, Fold};
 use self::distinct::Distinct;
 pub use self::exact::small_ratio;
 use self::extremes::Extreme;

@@ -43,7 +43,7 @@ mod typing;
 mod views;
 mod with;
 
-pub use aggregates::is_exact_aggregate;
+pub use aggregates::{Collector, Fold, is_exact_aggregate};
 pub use algebra::values;
 pub use bind::{TableKeys, printed};
 pub use deferral::defer_errors;

@@ -30,7 +30,7 @@ impl Handover {
 }
 
 /// A plan that yields `batches`, once.
-pub(crate) fn feed(schema: SchemaRef, batches: Batches) -> Plan {
+pub fn feed(schema: SchemaRef, batches: Batches) -> Plan {
     FeedExec { schema, batches: Mutex::new(Some(batches)) }.into_plan()
 }
 

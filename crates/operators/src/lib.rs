@@ -9,7 +9,7 @@ pub mod exchange;
 pub mod exec;
 pub mod failure;
 pub mod footer;
-mod handover;
+pub mod handover;
 pub mod hash;
 mod intervals;
 pub mod join;

@@ -11,7 +11,9 @@ use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, Signature, Volatility,
 };
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Literal;
+use datafusion::physical_expr::{PhysicalExpr, PhysicalSortExpr};
 
 use super::Kind;
 use super::accumulate::{Call, Groups, Single, Total};
@@ -36,23 +38,52 @@ struct Percentile {
 pub struct Wanted {
     /// The bits of a float. A NULL fraction gives NULL.
     fraction: Option<u64>,
-    descends: bool,
+    pub descends: bool,
     distinct: bool,
 }
 
+impl Wanted {
+    /// Where it lies among so many values in order, counting from 0.
+    pub fn position(self, count: usize) -> Option<f64> {
+        Some(f64::from_bits(self.fraction?) * count.checked_sub(1)? as f64)
+    }
+}
+
+/// What `call` wants, if it is a percentile of all values.
+pub fn wanted_by(call: &AggregateFunctionExpr) -> Result<Option<Wanted>> {
+    let own = call.fun().inner().downcast_ref::<Percentile>().filter(|_| !call.is_distinct());
+    own.map(|own| own.wanted(&call.expressions(), call.order_bys(), false)).transpose()
+}
+
+/// The value at `position`, from those on either side of it.
+pub fn between(first: f64, second: Option<f64>, position: f64) -> f64 {
+    match second {
+        Some(second) if position.fract() > 0.0 && second != first => {
+            one_nan(first + (second - first) * position.fract())
+        }
+        _ => first,
+    }
+}
+
 impl Percentile {
-    fn groups(&self, call: &AccumulatorArgs) -> Result<Groups<Values>> {
-        let constant = call.exprs.get(1).and_then(|arg| arg.downcast_ref::<Literal>());
+    fn wanted(
+        &self,
+        arguments: &[Arc<dyn PhysicalExpr>],
+        order: &[PhysicalSortExpr],
+        distinct: bool,
+    ) -> Result<Wanted> {
+        let constant = arguments.get(1).and_then(|arg| arg.downcast_ref::<Literal>());
         let fraction = match constant.map(Literal::value) {
             _ if self.is_median => Some(0.5),
             Some(ScalarValue::Float64(fraction)) => fraction.map(check_fraction).transpose()?,
             _ => return plan_err!("a percentile must be a constant between 0 and 1"),
         };
-        let wanted = Wanted {
-            fraction: fraction.map(f64::to_bits),
-            descends: call.order_bys.first().is_some_and(|key| key.options.descending),
-            distinct: call.is_distinct,
-        };
+        let descends = order.first().is_some_and(|key| key.options.descending);
+        Ok(Wanted { fraction: fraction.map(f64::to_bits), descends, distinct })
+    }
+
+    fn groups(&self, call: &AccumulatorArgs) -> Result<Groups<Values>> {
+        let wanted = self.wanted(call.exprs, call.order_bys, call.is_distinct)?;
         Ok(Groups::new(Kind::Percentile(wanted), &DataType::Float64, &DataType::Float64))
     }
 }
@@ -130,14 +161,9 @@ impl Values {
         }
         let order =
             |a: &f64, b: &f64| if wanted.descends { b.total_cmp(a) } else { a.total_cmp(b) };
-        let position = f64::from_bits(wanted.fraction?) * values.len().checked_sub(1)? as f64;
+        let position = wanted.position(values.len())?;
         let (_, &mut first, rest) = values.select_nth_unstable_by(position as usize, order);
-        Some(match rest.iter().copied().min_by(order) {
-            Some(second) if position.fract() > 0.0 && second != first => {
-                one_nan(first + (second - first) * position.fract())
-            }
-            _ => first,
-        })
+        Some(between(first, rest.iter().copied().min_by(order), position))
     }
 }
 

@@ -4,7 +4,9 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array};
+use datafusion::arrow::array::{
+    ArrayRef, AsArray, BinaryViewBuilder, Int64Array, ListArray, ListBuilder,
+};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, internal_err, not_impl_err};
@@ -26,6 +28,27 @@ impl Texts {
         let is_new = !self.0.contains(text) && self.0.insert(text.into());
         if is_new { BYTES_A_TEXT + text.len() } else { 0 }
     }
+}
+
+fn for_each_text(mut state: &[u8], mut visit: impl FnMut(&[u8])) -> Result<()> {
+    while !state.is_empty() {
+        let length = read_count(&mut state)? as usize;
+        let Some(text) = state.split_off(..length) else {
+            return internal_err!("a set of texts is cut short");
+        };
+        visit(text);
+    }
+    Ok(())
+}
+
+/// The texts in each of `states`.
+pub fn lists(states: &ArrayRef) -> Result<ListArray> {
+    let mut lists = ListBuilder::new(BinaryViewBuilder::new());
+    for state in states.as_binary::<i64>() {
+        for_each_text(state.unwrap_or_default(), |text| lists.values().append_value(text))?;
+        lists.append(true);
+    }
+    Ok(lists.finish())
 }
 
 impl Total for Texts {
@@ -58,14 +81,7 @@ impl Total for Texts {
     ) -> Result<usize> {
         let (states, mut allocated) = (states[0].as_binary::<i64>(), 0);
         for (row, group) in rows {
-            let mut state = states.value(row);
-            while !state.is_empty() {
-                let length = read_count(&mut state)? as usize;
-                let Some(text) = state.split_off(..length) else {
-                    return internal_err!("a set of texts is cut short");
-                };
-                allocated += totals[group].insert(text);
-            }
+            for_each_text(states.value(row), |text| allocated += totals[group].insert(text))?;
         }
         Ok(allocated)
     }

@@ -1,6 +1,9 @@
 //! Partial and final aggregation. They run in different tasks, and must agree on the states
 //! between them, so both bind each call to the same schema: the columns that it reads.
 
+mod portions;
+mod sorted;
+
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
@@ -13,13 +16,17 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, Physic
 use datafusion::physical_plan::placeholder_row::PlaceholderRowExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use itertools::Itertools;
+use pivotwell_dialect::Collector;
 use pivotwell_operators::aggregate::accelerated;
 use pivotwell_operators::exec::Exec;
-use pivotwell_protocol::{Aggregate, ColumnId};
+use pivotwell_protocol::{Aggregate, AggregateCall, ColumnId};
 
+use self::portions::in_portions;
 use super::project::ProjectExec;
 use super::{Plan, column, rename, select};
 use crate::program::{Program, column_id};
+
+type Call = Arc<AggregateFunctionExpr>;
 
 pub(super) fn partial(
     program: &Program,
@@ -28,11 +35,21 @@ pub(super) fn partial(
     frugal: bool,
 ) -> Result<Plan> {
     let mut states = aggregate.calls.iter().flat_map(|call| &call.states);
-    let plan =
-        match states.any(|state| input.schema().column_with_name(&state.to_string()).is_some()) {
-            true => over_states(program, aggregate, AggregateMode::PartialReduce, input, frugal)?,
-            false => over_rows(program, aggregate, AggregateMode::Partial, input, frugal)?,
-        };
+    let schema = input.schema();
+    let reduces = states.any(|state| schema.column_with_name(&state.to_string()).is_some());
+    let over = |input| match reduces {
+        true => over_states(program, aggregate, AggregateMode::PartialReduce, input, frugal),
+        false => over_rows(program, aggregate, AggregateMode::Partial, input, frugal),
+    };
+    let mut collected = Vec::new();
+    for call in aggregate.calls.iter().filter(|call| !call.is_bounded && !reduces) {
+        let bound = program.aggregate(call.call, &schema)?.aggregate;
+        collected.extend(Collector::of(&bound, &schema)?.map(|_| bound.expressions()[0].clone()));
+    }
+    let plan = match !collected.is_empty() || reduces && collects(program, aggregate)? {
+        true => in_portions(input, collected, over)?,
+        false => over(input)?,
+    };
     rename(program, plan, &with_states(aggregate))
 }
 
@@ -43,6 +60,9 @@ pub(super) fn whole(
     input: Plan,
     frugal: bool,
 ) -> Result<Plan> {
+    if frugal && collects(program, aggregate)? {
+        return merge(program, aggregate, partial(program, aggregate, input, frugal)?, frugal);
+    }
     let plan = over_rows(program, aggregate, AggregateMode::Single, input, frugal)?;
     rename(program, plan, &with_outputs(aggregate))
 }
@@ -96,6 +116,16 @@ pub(super) fn merge(
     if with_outputs(aggregate).is_empty() {
         return Ok(bare_row());
     }
+    if frugal && collects(program, aggregate)? {
+        let states = select(program, input, &with_states(aggregate))?;
+        let output = program.schema(&with_outputs(aggregate))?;
+        return sorted::merge(
+            states,
+            aggregate.group().len(),
+            collectors(program, aggregate)?,
+            output,
+        );
+    }
     let plan = over_states(program, aggregate, AggregateMode::Final, input, frugal)?;
     rename(program, plan, &with_outputs(aggregate))
 }
@@ -121,17 +151,32 @@ fn over_states(
         keys if keys.is_empty() => PhysicalGroupBy::default(),
         keys => PhysicalGroupBy::new_single(keys),
     };
+    let (calls, arguments) = bind_calls(program, aggregate)?;
+    let filters = vec![None; calls.len()];
+    runnable(AggregateExec::try_new(mode, groups, calls, filters, input, arguments)?, frugal)
+}
+
+/// The calls, and the columns that they read.
+fn bind_calls(program: &Program, aggregate: &Aggregate) -> Result<(Vec<Call>, SchemaRef)> {
     let mut read = Vec::new();
     for call in &aggregate.calls {
         let columns = program.expr(call.call)?.column_refs();
         read.extend(columns.into_iter().filter_map(|column| column_id(&column.name)));
     }
     let arguments = program.schema(&read.into_iter().sorted().dedup().collect_vec())?;
-    let calls: Vec<_> = (aggregate.calls.iter())
-        .map(|call| Ok(program.aggregate(call.call, &arguments)?.aggregate))
-        .collect::<Result<_>>()?;
-    let filters = vec![None; calls.len()];
-    runnable(AggregateExec::try_new(mode, groups, calls, filters, input, arguments)?, frugal)
+    let bind = |call: &AggregateCall| Ok(program.aggregate(call.call, &arguments)?.aggregate);
+    Ok((aggregate.calls.iter().map(bind).collect::<Result<_>>()?, arguments))
+}
+
+/// Each call, and what it is if it keeps values that it could also take in order.
+fn collectors(program: &Program, aggregate: &Aggregate) -> Result<Vec<(Call, Option<Collector>)>> {
+    let (calls, arguments) = bind_calls(program, aggregate)?;
+    calls.into_iter().map(|call| Collector::of(&call, &arguments).map(|it| (call, it))).collect()
+}
+
+fn collects(program: &Program, aggregate: &Aggregate) -> Result<bool> {
+    Ok(aggregate.calls.iter().any(|call| !call.is_bounded)
+        && collectors(program, aggregate)?.iter().any(|(_, collector)| collector.is_some()))
 }
 
 /// While DataFusion merges spilled groups it keeps megabytes of each key that is a view, however few

@@ -43,6 +43,11 @@ pub(super) fn before(next: Option<&Step>, input: Plan) -> Plan {
     guard(usage, input)
 }
 
+/// For a sort that is no step of its own.
+pub(super) fn before_sort(input: Plan) -> Plan {
+    guard(Use::Keeps, input)
+}
+
 /// For an operator's input that was bounded further down.
 pub(super) fn watch(input: Plan) -> Plan {
     guard(Use::Passes, input)

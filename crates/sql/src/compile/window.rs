@@ -35,8 +35,9 @@ use pivotwell_operators::exchange::compact_bytes;
 use pivotwell_operators::exec::{Batches, Exec};
 use pivotwell_protocol::{ColumnId, Window};
 
+pub(super) use self::frames::Partition;
 use self::places::has_range_offset;
-use self::tape::Tape;
+pub(super) use self::tape::Tape;
 use super::operator::in_order;
 use super::project::ProjectExec;
 use super::stream::StreamExec;

@@ -25,7 +25,7 @@ use super::places::Places;
 pub(super) type Column = BoxStream<'static, Result<ArrayRef>>;
 
 /// The rows of one partition, in batches that are not empty.
-pub(super) trait Partition {
+pub(in crate::compile) trait Partition {
     fn rows(&self) -> usize;
     fn read(&self) -> Batches;
 }

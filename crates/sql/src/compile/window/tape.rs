@@ -22,7 +22,7 @@ const SEGMENT_BYTES: usize = 2 << 20;
 
 /// Clones share the files, which go with the last of them.
 #[derive(Clone)]
-pub(super) struct Tape {
+pub(in crate::compile) struct Tape {
     pub rows: usize,
     pub context: Arc<TaskContext>,
     manager: SpillManager,

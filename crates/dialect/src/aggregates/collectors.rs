@@ -1,0 +1,138 @@
+//! Aggregates whose state is a group's values, but which need to hold none if those come in order.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray, UInt32Array, make_comparator};
+use datafusion::arrow::compute::{SortOptions, partition, take};
+use datafusion::arrow::datatypes::{DataType, Float64Type, SchemaRef};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::Accumulator;
+use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
+
+use super::percentile::{self, Wanted};
+use super::{is_exact_aggregate, texts};
+
+/// One such call. It has one column of states.
+#[derive(Clone)]
+pub struct Collector {
+    kind: Kind,
+    pub value_type: DataType,
+}
+
+#[derive(Clone)]
+enum Kind {
+    Percentile(Wanted),
+    /// With the same call, less its `DISTINCT`.
+    Distinct(Arc<AggregateFunctionExpr>),
+    CountTexts,
+}
+
+impl Collector {
+    /// `input` is what the call's arguments are bound to.
+    pub fn of(call: &AggregateFunctionExpr, input: &SchemaRef) -> Result<Option<Self>> {
+        let (name, arguments) = (call.fun().name(), call.expressions());
+        if name == "count_texts" {
+            return Ok(Some(Self { kind: Kind::CountTexts, value_type: DataType::BinaryView }));
+        }
+        if let Some(wanted) = percentile::wanted_by(call)? {
+            return Ok(Some(Self {
+                kind: Kind::Percentile(wanted),
+                value_type: DataType::Float64,
+            }));
+        }
+        let ([argument], true) = (&arguments[..], name == "count" || is_exact_aggregate(name))
+        else {
+            return Ok(None);
+        };
+        let value_type = argument.data_type(input)?;
+        let states = call.state_fields()?;
+        let lists_values = matches!(states[0].data_type(), DataType::List(item) if *item.data_type() == value_type);
+        if !call.is_distinct() || !lists_values {
+            return Ok(None);
+        }
+        let plain = AggregateExprBuilder::new(Arc::new(call.fun().clone()), arguments);
+        let plain = plain.schema(input.clone()).alias(call.name()).build()?;
+        Ok(Some(Self { kind: Kind::Distinct(Arc::new(plain)), value_type }))
+    }
+
+    /// The values in each of the call's states.
+    pub fn values(&self, states: &ArrayRef) -> Result<ListArray> {
+        match self.kind {
+            Kind::CountTexts => texts::lists(states),
+            _ => Ok(states.as_list().clone()),
+        }
+    }
+
+    /// The order in which a [`Fold`] must get them.
+    pub fn order(&self) -> SortOptions {
+        SortOptions::new(matches!(self.kind, Kind::Percentile(wanted) if wanted.descends), true)
+    }
+
+    /// For a group that has `count` values.
+    pub fn fold(&self, count: u64) -> Result<Fold> {
+        let state = match &self.kind {
+            Kind::Percentile(wanted) => State::Picks(wanted.position(count as usize), vec![]),
+            Kind::Distinct(plain) => State::Plain(plain.create_accumulator()?),
+            Kind::CountTexts => State::Count,
+        };
+        Ok(Fold { state, seen: 0, last: None })
+    }
+}
+
+/// The result of one group, from its values in order.
+pub struct Fold {
+    state: State,
+    /// How many values have counted so far.
+    seen: usize,
+    last: Option<ArrayRef>,
+}
+
+enum State {
+    /// A percentile's position, and those of the two values around it that have come.
+    Picks(Option<f64>, Vec<f64>),
+    Plain(Box<dyn Accumulator>),
+    Count,
+}
+
+impl Fold {
+    /// Takes the next values, of which there must be some.
+    pub fn push(&mut self, values: &ArrayRef) -> Result<()> {
+        let values = match self.state {
+            State::Picks(..) => values.clone(),
+            _ => self.unseen(values)?,
+        };
+        match &mut self.state {
+            State::Picks(Some(position), picks) => {
+                let (first, floats) = (*position as usize, values.as_primitive::<Float64Type>());
+                let here = |at: usize| floats.values().get(at.checked_sub(self.seen)?);
+                picks.extend([first, first + 1].into_iter().filter_map(here));
+            }
+            State::Plain(plain) => plain.update_batch(std::slice::from_ref(&values))?,
+            State::Picks(None, _) | State::Count => {}
+        }
+        self.seen += values.len();
+        Ok(())
+    }
+
+    /// Those of `values` that differ from the one before.
+    fn unseen(&mut self, values: &ArrayRef) -> Result<ArrayRef> {
+        let goes_on = match self.last.replace(values.slice(values.len() - 1, 1)) {
+            Some(last) => make_comparator(&last, values, SortOptions::default())?(0, 0).is_eq(),
+            None => false,
+        };
+        let runs = partition(std::slice::from_ref(values))?.ranges();
+        let firsts = runs.into_iter().skip(usize::from(goes_on)).map(|run| run.start as u32);
+        Ok(take(values, &UInt32Array::from_iter_values(firsts), None)?)
+    }
+
+    pub fn finish(self) -> Result<ScalarValue> {
+        Ok(match self.state {
+            State::Picks(position, picks) => {
+                let between = |(at, &first)| percentile::between(first, picks.get(1).copied(), at);
+                ScalarValue::Float64(position.zip(picks.first()).map(between))
+            }
+            State::Plain(mut plain) => plain.evaluate()?,
+            State::Count => ScalarValue::Int64(Some(self.seen as i64)),
+        })
+    }
+}

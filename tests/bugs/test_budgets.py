@@ -1,0 +1,115 @@
+"""Queries that must answer on the smallest worker, since no row of theirs is too large for it."""
+
+import contextlib
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from tests.bugs.test_operators import outcome, started
+
+ROWS = "SELECT i AS id, i % 997 AS k, md5(i::text) AS pad FROM {} g(i)"
+FAT = "(SELECT id, k, repeat(pad, {times}) AS fat FROM {table})"
+
+
+@contextlib.contextmanager
+def with_tables(folder, memory):
+    with started(folder, memory) as cluster, cluster.connect() as connection:
+        for name, rows in {"many": 20_000, "few": 100}.items():
+            series = ROWS.format(f"generate_series(1, {rows})")
+            connection.execute(f"CREATE TABLE {name} WITH (copies = 1) AS {series}")
+        yield cluster
+        assert cluster.workers[0].peak_memory_bytes <= int(memory.removesuffix("MiB")) << 20
+
+
+@pytest.fixture(scope="module")
+def small(tmp_path_factory):
+    with with_tables(tmp_path_factory.mktemp("small"), "192MiB") as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def roomy(tmp_path_factory):
+    with with_tables(tmp_path_factory.mktemp("roomy"), "4096MiB") as cluster:
+        yield cluster
+
+
+def assert_same(small, roomy, sql: str) -> None:
+    expected = outcome(roomy, sql)
+    assert isinstance(expected, list)
+    assert str(outcome(small, sql)) == str(expected)
+
+
+@pytest.mark.parametrize(("table", "times", "rows"), [("many", 16, 20_000), ("few", 20_000, 100)])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT count(*) FROM {fat} a RIGHT JOIN {fat} b ON a.id = b.k * 3 AND a.fat <> b.fat",
+        "SELECT count(a.fat || b.fat) FROM {fat} a JOIN {fat} b USING (id)",
+        "SELECT count(fat) FROM (SELECT DISTINCT ON (id) * FROM {fat} f ORDER BY id, k) x",
+        "SELECT count((SELECT fat FROM {fat} b WHERE b.id = a.id)) FROM {table} a",
+    ],
+    ids=["right_join", "join", "distinct_on", "subquery"],
+)
+def test_c32_a_value_whose_errors_wait_is_made_in_smaller_batches(small, sql, table, times, rows):
+    fat = FAT.format(times=times, table=table)
+    assert outcome(small, sql.format(fat=fat, table=table)) == [(rows,)]
+
+
+def test_c32_a_join_tests_no_more_pairs_at_once_than_a_batch_has_rows(small):
+    sql = """SELECT count(*) FROM few a WHERE EXISTS (SELECT FROM many b
+        WHERE a.id / 20 = b.id AND length(repeat(a.pad || b.pad, 20000)) > a.id)"""
+    with small.connect() as connection:
+        assert connection.execute(sql).fetchall() == [(81,)]
+
+
+def test_c31_a_page_of_every_column_need_not_fit(tmp_path):
+    """Each column has a dictionary of 1 MiB, and then pages as large."""
+    ids = range(30_000)
+    texts = pa.array([None if n % 11 == 0 else f"{n:060}" for n in ids])
+    lists = pa.array([[f"{n:020}"] * (n % 3) for n in ids])
+    columns = {"id": ids, "list": lists} | {f"c{at}": texts for at in range(60)}
+    pq.write_table(pa.table(columns), tmp_path / "wide.parquet", compression="zstd")
+    agree = " AND ".join(f"c{at} = lpad(id::text, 60, '0')" for at in range(60))
+    greatest = ", ".join(f"c{at}" for at in range(60))
+    with started(tmp_path) as cluster, cluster.connect() as connection:
+        location = tmp_path / "wide.parquet"
+        connection.execute(f"CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION '{location}'")
+        wanted = [n for n in ids if n % 11]
+        sql = f"SELECT count(*), sum(id * cardinality(list)) FROM t WHERE {agree}"
+        assert outcome(cluster, sql) == [(len(wanted), sum(n * (n % 3) for n in wanted))]
+        sql = f"SELECT sum(greatest({greatest})::bigint) FROM t WHERE id % 1000 = 7 AND id > 9000"
+        assert outcome(cluster, sql) == [(sum(n for n in wanted if n % 1000 == 7 and n > 9000),)]
+        assert cluster.workers[0].peak_memory_bytes <= 192 << 20
+
+
+SKEWED = """(SELECT CASE WHEN i % 10 > 0 THEN NULL ELSE i % 3000 END AS g, i % 2 AS half, i,
+    CASE WHEN i % 7 > 0 THEN i * 7919 % 1000003 END AS n FROM generate_series(1, 1500000) s(i)) t"""
+PERCENTILES = """median(n), percentile_cont(0.123) WITHIN GROUP (ORDER BY i::float8 / 3 DESC),
+    percentile_cont(1) WITHIN GROUP (ORDER BY n), median(n) FILTER (WHERE g = 10)"""
+DISTINCTS = """count(DISTINCT n), count(DISTINCT md5(n::text)), sum(DISTINCT n / 2), avg(i),
+    min(n::text), first_value(i ORDER BY n, i), count(*)"""
+
+
+@pytest.mark.parametrize("calls", [PERCENTILES, DISTINCTS], ids=["percentiles", "distincts"])
+@pytest.mark.parametrize("groups", ["", "GROUP BY g ORDER BY g"], ids=["whole", "skewed"])
+def test_c27_a_group_need_not_fit_for_a_percentile_or_distinct(small, roomy, calls, groups):
+    assert_same(small, roomy, f"SELECT {calls} FROM {SKEWED} {groups}")
+
+
+def test_c27_nor_under_grouping_sets(small, roomy):
+    sql = f"SELECT half, count(DISTINCT n), median(i) FROM {SKEWED} GROUP BY ROLLUP (half)"
+    assert_same(small, roomy, f"{sql} ORDER BY half")
+
+
+def test_c33_text_that_compresses_well_is_written_in_little_memory(small):
+    rows = "SELECT repeat(pad, 300) AS fat FROM many"
+    with small.connect() as connection:
+        connection.execute(f"CREATE TABLE written WITH (copies = 1) AS {rows}")
+    assert outcome(small, "SELECT sum(length(fat)) FROM written") == [(20_000 * 9600,)]
+
+
+def test_c34_the_coordinator_computes_a_batch_of_small_rows(small):
+    rows = ROWS.format("unnest(range(20000))")
+    sql = f"SELECT sum(length(repeat(pad, 20))) FROM ({rows}) t"
+    assert outcome(small, sql) == [(20_000 * 640,)]
