@@ -1,17 +1,29 @@
-# m8: 240 workers on a few cores stay busy with their links (open)
+# m8: 240 workers on a few cores stayed busy with their links
 
 **How it showed.** In the promise check, `crowd` with seed 5120 on 240 workers, held to eight cores that other work used too.
-Groups of up to 24 workers were cut off, the last until 99 s. Links went on changing, 17,000 times after 180 s, until the run
-ended at 400 s. The nodes had opened 1.8 million connections by the end. Only 72 statements were sent, against 1,144 on 64 workers,
-and four of them had not ended after three minutes. No answer was wrong, and no worker passed its budget. That program had m7's fix.
+Links went on changing long after the last cut, and statements did not end. No answer was wrong. Kills alone did it too.
 
-It needs no cut. With `--kinds kill slow` the same happened after four kills and two slowed workers: six statements did not end, and
-the coordinators did not answer in time to show three workers active again.
+**Cause.** Measured with `perf`, and with the processor time of each kind of thread. The threads of the network had 85% of the cores,
+and those that compute 1 to 3%.
 
-**Cause.** Not isolated. Both runs were starved: the check's own watch stalled over 130 times in each. It looks like a loop, in which late
-answers have links probed, and the probes make more answers late. Separate machines have thirty times the processor time, so it may not
-happen there. With one query at a time, `test_many_workers.py` passed on the same cores.
+- A handshake took about 5 ms, most of it on the curve P-384. The libraries had chosen that for the keys and for the key exchange.
+  A worker of 256 MiB keeps 117 connections, so 240 shake hands all the time.
+- A late answer had nine others asked to ping the late peer, and had all links surveyed. Each ping could need a handshake, and
+  made more answers late. m7 had spared only the survey, and only after a connection's first handshake.
+- Each broken link was searched again in every round, for as long as it was broken.
+- A listener let 128 callers wait. The kernel dropped the others, 2,000 times in one run, and that looks like a cut.
 
-**Tests.** `test_m8_…` in `tests/bugs/test_admitted.py` runs that scenario, and is expected to fail. It runs only with `-m long`.
+**Fix.**
 
-**Tried.** Nothing.
+- Before it asks anybody, a worker opens a bare TCP connection to the peer. A kernel answers that however busy its process is. If it does,
+  the peer is waited for, sets off no survey, and is reported only once the direct ping has failed.
+- Surveys use only such connections.
+- Searches that no call waits for share one rate in each worker.
+- Nodes offer only X25519, new certificates have P-256 keys, and 4,096 callers may wait.
+
+**Tests.** Five `m8_…` in `crates/transport`. `test_m8_…` in `tests/bugs/test_admitted.py` runs the scenario, with `-m long`.
+
+**Cost.** A cut link gets its detour 0.1 s later. With several paused peers at once, a call to one fails up to half a patience later.
+Behind a proxy, a detour comes after half a patience and not a third. Certificates that were made earlier keep their P-384 keys, and work.
+
+**Tried.** Putting X25519 first changed nothing: the server ranks the groups by itself.

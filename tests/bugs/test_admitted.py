@@ -263,7 +263,6 @@ def test_p35_a_coordinator_that_stops_does_not_blame_its_catalog(tmp_path):
 
 @pytest.mark.long
 @pytest.mark.timeout(1500)
-@known_issue("240 workers on a few cores stay busy with their links after a cut", strict=False)
 def test_m8_a_crowd_of_workers_calms_down_after_a_cut(tmp_path):
     """It needs 30 GiB, and shows only where the workers are short of processor time."""
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:8]))

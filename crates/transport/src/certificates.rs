@@ -19,7 +19,7 @@ use std::sync::Arc;
 use pivotwell_protocol::{Error, Result, SqlState};
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, KeyUsagePurpose,
+    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use tokio_rustls::rustls::client::danger::ServerCertVerifier;
 use tokio_rustls::rustls::client::{Resumption, WebPkiServerVerifier};
@@ -88,6 +88,9 @@ impl Membership {
             .with_protocol_versions(&[&version::TLS13])?
             .with_no_client_auth()
             .with_single_cert(chain.clone(), key.clone_key())?;
+        // A server would choose P-384 if it were offered, which takes many times as long.
+        let kx_groups = vec![ring::kx_group::X25519];
+        let crypto = Arc::new(CryptoProvider { kx_groups, ..(*crypto).clone() });
         let mut client = ClientConfig::builder_with_provider(crypto)
             .with_protocol_versions(&[&version::TLS13])?
             .with_webpki_verifier(servers)
@@ -166,7 +169,7 @@ fn create_files(
 
 /// A new authority, a certificate of its for `names`, and that one's key.
 fn issue(names: &[String], purposes: &[ExtendedKeyUsagePurpose]) -> Result<[String; 3], Cause> {
-    let authority_key = KeyPair::generate()?;
+    let authority_key = new_key()?;
     let mut authority = CertificateParams::default();
     // Named after its key, so that two authorities can be told apart.
     let mark = authority_key.public_key_raw().iter().rev().take(8);
@@ -176,7 +179,7 @@ fn issue(names: &[String], purposes: &[ExtendedKeyUsagePurpose]) -> Result<[Stri
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     let authority = CertifiedIssuer::self_signed(authority, authority_key)?;
 
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     let mut node = CertificateParams::new(names)?;
     node.distinguished_name.push(DnType::CommonName, names.first().ok_or("it has no name")?);
     node.use_authority_key_identifier_extension = true;
@@ -184,6 +187,12 @@ fn issue(names: &[String], purposes: &[ExtendedKeyUsagePurpose]) -> Result<[Stri
     node.extended_key_usages = purposes.into();
     let node = node.signed_by(&key, &authority)?;
     Ok([authority.pem(), node.pem(), key.serialize_pem()])
+}
+
+/// P-256 is as strong as the cipher and the key exchange. The library's default, P-384, takes
+/// many times as long in each handshake.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
 
 fn write(dir: &Path, files: &[(&str, String)]) -> Result<(), Cause> {
@@ -195,4 +204,28 @@ fn write(dir: &Path, files: &[(&str, String)]) -> Result<(), Cause> {
         file.sync_all()?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio_rustls::rustls::{HandshakeKind, NamedGroup, SignatureScheme};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn m8_members_shake_hands_in_one_round_on_the_cheap_curves() {
+        let dir = tempfile::TempDir::new().unwrap();
+        create(dir.path()).unwrap();
+        let Membership { acceptor, connector, name, .. } = Membership::load(dir.path()).unwrap();
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let (client, _server) =
+            tokio::try_join!(connector.connect(name, near), acceptor.accept(far)).unwrap();
+        let agreed = client.get_ref().1;
+        assert_eq!(agreed.handshake_kind(), Some(HandshakeKind::Full));
+        assert_eq!(agreed.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
+
+        let key = PrivateKeyDer::from_pem_file(dir.path().join(KEY)).unwrap();
+        let key = crypto().key_provider.load_private_key(key).unwrap();
+        assert!(key.choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256]).is_some());
+    }
 }

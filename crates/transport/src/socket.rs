@@ -8,7 +8,6 @@ mod idle;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
@@ -21,7 +20,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use pivotwell_protocol::{Error, Pace, Result, SqlState};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_util::either::Either;
 use tonic::service::Routes;
 use tonic::transport::server::Connected;
@@ -39,6 +38,10 @@ const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 
 /// A peer is heard only when a whole frame has arrived, so on a slow link a large one is silence.
 const FRAME_BYTES: u32 = 64 << 10;
+
+/// How many callers may wait to be accepted. The system ignores any more, which to them looks like
+/// a broken link, and all workers may call one at the same moment.
+const BACKLOG: u32 = 4096;
 
 /// Accepting fails again at once for as long as the process is out of descriptors.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(20);
@@ -67,7 +70,7 @@ pub fn secure(membership: Membership) -> Result<()> {
 
 /// Binds `address`, a `host:port`.
 pub async fn listen(address: &str) -> Result<TcpListener> {
-    let listener = TcpListener::bind(address).await.map_err(|cause| {
+    let listener = bind(address).await.map_err(|cause| {
         let error =
             Error::new(SqlState::SYSTEM_ERROR, format!("cannot listen on {address}: {cause}"));
         match cause.kind() {
@@ -85,6 +88,20 @@ pub async fn listen(address: &str) -> Result<TcpListener> {
             .with_hint("Make them with `pivotwell certificates`, and give --certificates."));
     }
     Ok(listener)
+}
+
+async fn bind(address: &str) -> io::Result<TcpListener> {
+    let bind_to = |address: SocketAddr| {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    let mut outcome = Err(io::Error::other("it resolves to no address"));
+    for address in tokio::net::lookup_host(address).await? {
+        outcome = outcome.or_else(|_| bind_to(address));
+    }
+    outcome
 }
 
 /// Serves `routes` to the members that reach `listener`, until the future is dropped. It keeps
@@ -174,11 +191,6 @@ pub(crate) fn callers(listener: TcpListener) -> impl Stream<Item = (TcpStream, S
 /// A channel to `address`, a `host:port`. It connects at its first request, and again after a
 /// break. Its work runs on the runtime that calls this.
 pub fn connect(address: &str) -> Result<Channel> {
-    connect_noting(address, Arc::default())
-}
-
-/// The same. `accepted` is set once the other machine has answered, before any handshake.
-pub(crate) fn connect_noting(address: &str, accepted: Arc<AtomicBool>) -> Result<Channel> {
     let endpoint = Endpoint::from_shared(format!("http://{address}")).map_err(|cause| {
         Error::new(SqlState::CONNECTION_FAILURE, format!("{address} is no address: {cause}"))
             .with_hint("Write it as host:port.")
@@ -191,17 +203,17 @@ pub(crate) fn connect_noting(address: &str, accepted: Arc<AtomicBool>) -> Result
         .http2_max_local_error_reset_streams(None)
         .http2_keep_alive_interval(PING_INTERVAL)
         .keep_alive_timeout(PING_TIMEOUT)
-        .connect_with_connector_lazy(tower::service_fn(move |_| {
-            dial(address.clone(), accepted.clone())
-        })))
+        .connect_with_connector_lazy(tower::service_fn(move |_| dial(address.clone()))))
 }
 
-async fn dial(
-    address: String,
-    accepted: Arc<AtomicBool>,
-) -> io::Result<TokioIo<impl AsyncRead + AsyncWrite + Unpin>> {
+/// Opens a bare connection and closes it. The other machine's kernel answers that, so it tests the
+/// link however busy the node is, and costs neither end a handshake.
+pub(crate) async fn knock(address: &str) -> io::Result<()> {
+    TcpStream::connect(address).await.map(drop)
+}
+
+async fn dial(address: String) -> io::Result<TokioIo<impl AsyncRead + AsyncWrite + Unpin>> {
     let socket = tokio::time::timeout(patience(), TcpStream::connect(address)).await??;
-    accepted.store(true, Ordering::Relaxed);
     socket.set_nodelay(true)?;
     Ok(TokioIo::new(match MEMBERSHIP.get() {
         Some(membership) => Either::Left(handshake::connect(socket, membership).await?),
@@ -220,6 +232,15 @@ mod tests {
         let error = listen(&address).await.unwrap_err();
         assert!(error.message.contains(&address), "{error}");
         assert!(error.hint.is_some());
+    }
+
+    #[tokio::test]
+    async fn m8_a_node_that_is_too_busy_to_accept_keeps_a_crowd_waiting() {
+        let listener = listen("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        for _ in 0..1000 {
+            tokio::time::timeout(Duration::from_secs(30), knock(&address)).await.unwrap().unwrap();
+        }
     }
 
     #[tokio::test]

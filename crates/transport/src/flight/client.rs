@@ -3,7 +3,7 @@
 
 use std::borrow::Cow;
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -33,11 +33,11 @@ use crate::{reason_for, socket};
 const FEW_CONNECTIONS: usize = 64;
 const LONGEST_IDLE: Duration = Duration::from_secs(900);
 /// A first packet to a peer can take long, so connections that will be needed are made together.
-const CONNECTING_AT_ONCE: usize = 128;
+pub(super) const CONNECTING_AT_ONCE: usize = 128;
 /// Silence is counted in these.
 const INTERVAL: Duration = Duration::from_millis(50);
 /// A little longer than a server ever leaves a client without a message.
-const DOUBT_AFTER: Duration = Duration::from_millis(300);
+pub(super) const DOUBT_AFTER: Duration = Duration::from_millis(300);
 /// Marks the statuses that a server means, as against those that gRPC makes of a broken connection.
 const MEANT: &str = "pivotwell-meant";
 
@@ -112,35 +112,8 @@ impl Client {
         Hop::open(self, via, Wanted::Reach(peer.to_owned()).encode(), false).await?.end().await
     }
 
-    /// Connects to these peers, or checks the connections, so that all the broken links among them
-    /// are found in the time of one.
-    pub fn probe(&self, peers: Vec<String>) {
-        let client = self.clone();
-        self.sockets.spawn(stream::iter(peers).for_each_concurrent(
-            CONNECTING_AT_ONCE,
-            move |peer| {
-                let client = client.clone();
-                async move {
-                    if !client.is_broken(&peer)
-                        && let Ok(hop) =
-                            Hop::open(&client, &peer, Wanted::Ping.encode(), true).await
-                    {
-                        drop(hop.end().await);
-                    }
-                }
-            },
-        ));
-    }
-
     pub(super) fn connected(&self) -> Vec<String> {
         self.connections.lock().keys().cloned().collect()
-    }
-
-    /// Whether the peer's machine has accepted a connection, and its process has yet to speak on it.
-    pub(super) fn is_shaking_hands(&self, peer: &str) -> bool {
-        self.connections.lock().get(peer).is_some_and(|(it, _)| {
-            it.accepted.load(Ordering::Relaxed) && it.arrivals.load(Ordering::Relaxed) == 0
-        })
     }
 
     /// From now on, calls to `address` really go to `instead`.
@@ -161,9 +134,8 @@ impl Client {
             connections.retain(|_, (_, used_at)| Some(*used_at) != oldest);
         }
         let _runtime = self.sockets.enter();
-        let (accepted, arrivals): (Arc<AtomicBool>, _) = Default::default();
-        let channel = socket::connect_noting(holder, accepted.clone()).map_err(|it| it.message)?;
-        let connection = Connection { channel, accepted, arrivals, made_at: Instant::now() };
+        let channel = socket::connect(holder).map_err(|it| it.message)?;
+        let connection = Connection { channel, arrivals: Arc::default(), made_at: Instant::now() };
         connections.insert(holder.to_owned(), (connection.clone(), Instant::now()));
         Ok(connection)
     }
@@ -223,9 +195,18 @@ impl Remote for Client {
         holders.truncate(self.most_connections);
         let known = self.connections.lock();
         holders.retain(|holder| !known.contains_key(holder));
-        if !holders.is_empty() {
-            self.probe(holders);
-        }
+        let client = self.clone();
+        let connect = move |holder: String| {
+            let client = client.clone();
+            async move {
+                if !client.is_doubted(&holder)
+                    && let Ok(hop) = Hop::open(&client, &holder, Wanted::Ping.encode(), true).await
+                {
+                    drop(hop.end().await);
+                }
+            }
+        };
+        self.sockets.spawn(stream::iter(holders).for_each_concurrent(CONNECTING_AT_ONCE, connect));
     }
 }
 
@@ -364,7 +345,6 @@ impl Trouble {
 #[derive(Clone)]
 struct Connection {
     channel: Channel,
-    accepted: Arc<AtomicBool>,
     arrivals: Arc<AtomicU64>,
     made_at: Instant,
 }

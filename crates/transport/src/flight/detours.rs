@@ -11,23 +11,29 @@
 //!
 //! A detour has one hop, and a node that is asked for one never looks for another.
 //!
-//! Load can look like a broken link, and every ping adds to the load. Two rules keep that from feeding
-//! itself. The direct ping's head start grows with how late such pings have lately been answered. And
-//! only a few links are tried again at once, unless a call waits for one.
+//! Load can look like a broken link, and asking others adds to the load. These rules keep that from
+//! feeding itself:
+//!
+//! - Before it asks anybody, a node knocks at the peer's machine. If that answers, the peer is only
+//!   late, and is waited for. The more peers are in doubt, the longer.
+//! - The direct ping's head start grows with how late such pings have lately been answered.
+//! - Links that no call waits for are checked by knocks, which need nothing of the peer's process.
+//! - Unless a call waits, only a few links are pinged again at once, and a node repeats its searches
+//!   at one rate however many of its links are broken.
 
 use std::collections::{BTreeSet, HashMap};
 use std::future::pending;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::stream::FuturesUnordered;
+use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use pivotwell_protocol::LinkHealth;
 use tokio::sync::{Notify, Semaphore, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use super::Client;
-use super::client::Trouble;
+use super::client::{CONNECTING_AT_ONCE, DOUBT_AFTER, Trouble};
 use crate::socket;
 
 /// The direct ping is at least this far ahead of any other, so that a peer which is only busy wins the race.
@@ -38,8 +44,8 @@ const WAVES: [(usize, Duration); 2] =
 /// A round takes at least this long, and for a peer that seems dead ever longer.
 const SHORTEST_ROUND: Duration = Duration::from_secs(1);
 const LONGEST_ROUND: Duration = Duration::from_secs(8);
-/// A detour through a worker is checked in one round of so many, unless a call fails on it.
-const ROUNDS_FOR_A_DETOUR: u32 = 8;
+/// A detour through a worker is checked at most this often, unless a call fails on it.
+const DETOUR_LASTS: Duration = Duration::from_secs(8);
 /// A peer that seems dead, and that nobody has called for this long, is forgotten.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 /// Links seldom break alone, so a broken one has all others checked, at most this often.
@@ -134,6 +140,22 @@ impl Way {
 impl Links {
     fn way_to(&self, peer: &str) -> Option<Way> {
         Some(self.doubted.get(peer)?.0.way.borrow().as_ref()?.0.clone())
+    }
+
+    /// Whether the way over `link` should be sought again though no call asks. The links in doubt
+    /// share two searches in each patience, which itself grows with the cluster.
+    fn is_stale(&self, link: &Link) -> bool {
+        let share = socket::patience() / 2 * self.doubted.len() as u32;
+        link.way.borrow().as_ref().is_none_or(|(way, found_at)| match way {
+            Way::Worker(_) => found_at.elapsed() >= share.max(DETOUR_LASTS),
+            _ => found_at.elapsed() >= share,
+        })
+    }
+
+    /// How long a peer whose machine answers has before others are asked. One such may be behind a
+    /// proxy that passes nothing on, but several are a sign of load.
+    fn wait_for_late_peer(&self) -> Duration {
+        socket::patience() / 2 * self.doubted.len() as u32
     }
 
     fn note(&mut self, peer: &str, way: &Way) {
@@ -235,15 +257,31 @@ impl Client {
         link.clone()
     }
 
+    /// Checks the links to these peers, so that all the silent ones are found in the time of one.
+    pub fn probe(&self, peers: Vec<String>) {
+        let client = self.clone();
+        let check = move |peer: String| {
+            let client = client.clone();
+            async move {
+                if !client.is_doubted(&peer)
+                    && timeout(DOUBT_AFTER, socket::knock(&peer)).await.is_err()
+                {
+                    client.doubt(&peer);
+                }
+            }
+        };
+        self.sockets.spawn(stream::iter(peers).for_each_concurrent(CONNECTING_AT_ONCE, check));
+    }
+
     async fn look_after(self, peer: String, link: Arc<Link>) {
-        let (mut way, mut unchecked, mut length) = (Way::Direct, 0, SHORTEST_ROUND);
+        let (mut way, mut length) = (Way::Direct, SHORTEST_ROUND);
         let (retries, mut is_awaited) = (self.links.lock().retries.0.clone(), true);
         for is_first in std::iter::once(true).chain(std::iter::repeat(false)) {
             let turn = tokio::select! {
                 biased;
                 () = std::future::ready(()), if is_awaited => None,
                 turn = retries.acquire() => turn.ok(),
-                () = link.search_again.notified() => { unchecked = 0; None }
+                () = link.search_again.notified() => { is_awaited = true; None }
             };
             let began = Instant::now();
             let answers =
@@ -254,31 +292,34 @@ impl Client {
                 }
             };
             let round = async {
-                if unchecked == 0 {
+                if is_awaited || self.links.lock().is_stale(&link) {
                     let head_start = self.links.lock().lateness.head_start(began);
                     let _ = timeout(head_start, ping_ends_as(false)).await;
-                    // A busy peer is slow to shake hands, but its machine has answered.
-                    while self.is_shaking_hands(&peer) && began.elapsed() < socket::patience() / 3 {
-                        sleep(HEAD_START / 4).await;
+                    let is_only_late = self.knows_others()
+                        && matches!(timeout(HEAD_START, socket::knock(&peer)).await, Ok(Ok(())));
+                    if is_only_late {
+                        let until = began + self.links.lock().wait_for_late_peer();
+                        let _ = timeout_at(until.into(), ping_ends_as(false)).await;
                     }
                     way = self.search(&peer, &[]).await;
                     if way.via().is_none() {
                         ping_ends_as(false).await;
                     }
-                    self.publish(&peer, &link, &way);
+                    self.publish(&link, &way, is_only_late);
+                    // Calls may take the detour, but a late answer would show the link to be whole.
+                    if is_only_late {
+                        ping_ends_as(false).await;
+                    }
                 }
                 self.links.lock().note(&peer, &way);
                 let seems_dead = way == Way::None { isolated: false };
                 length = if seems_dead { LONGEST_ROUND.min(length * 2) } else { SHORTEST_ROUND };
-                let is_settled = matches!(way, Way::Worker(_));
                 let rest =
                     ping_ends_as(false).then(|()| sleep(length.saturating_sub(began.elapsed())));
                 is_awaited = tokio::select! {
                     () = rest => false,
                     () = link.search_again.notified() => true,
                 };
-                let goes_on = is_settled && !is_awaited;
-                unchecked = if goes_on { (unchecked + 1) % ROUNDS_FOR_A_DETOUR } else { 0 };
             };
             let healed = tokio::select! {
                 () = ping_ends_as(true) => true,
@@ -299,9 +340,7 @@ impl Client {
         }
     }
 
-    fn publish(&self, peer: &str, link: &Link, way: &Way) {
-        // That tells of load, and not of the network. A survey would add to the load.
-        let is_only_late = self.is_shaking_hands(peer);
+    fn publish(&self, link: &Link, way: &Way, is_only_late: bool) {
         let is_new = link.way.send_replace(Some((way.clone(), Instant::now()))).is_none();
         let mut links = self.links.lock();
         let now = Instant::now();
@@ -375,5 +414,17 @@ mod tests {
         (0..20).for_each(|_| lateness.observe(Duration::from_secs(1), now));
         assert!(lateness.head_start(now) > Duration::from_secs(3));
         assert_eq!(lateness.head_start(now + Duration::from_secs(60)), HEAD_START);
+    }
+
+    #[test]
+    fn m8_the_more_links_are_broken_the_more_seldom_each_is_searched_again() {
+        let (mut links, link) = (Links::default(), Arc::<Link>::default());
+        let found_at = Instant::now() - socket::patience();
+        link.way.send_replace(Some((Way::None { isolated: false }, found_at)));
+        let mut is_stale_among = |count: u32| {
+            links.doubted.extend((0..count).map(|it| (it.to_string(), (link.clone(), found_at))));
+            links.is_stale(&link)
+        };
+        assert_eq!([is_stale_among(1), is_stale_among(1000)], [true, false]);
     }
 }

@@ -128,3 +128,29 @@ async fn m7_a_late_handshake_sets_off_no_survey() {
     pair.await_health(LinkHealth::Detoured).await;
     assert!(third.client.forwarded_bytes() > 0 && !pair.client.has_surveyed());
 }
+
+/// A node whose machine accepts connections, and whose process never gets to them.
+async fn starved() -> (tokio::net::TcpListener, String) {
+    let listener = socket::listen("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
+
+#[tokio::test]
+async fn m8_nobody_is_asked_about_several_late_peers_until_they_have_had_all_their_time() {
+    let (client, (third, address)) = (Client::new(Handle::current()), starved().await);
+    client.set_detours(vec![address]);
+    let late = [starved().await, starved().await, starved().await, starved().await];
+    let began = std::time::Instant::now();
+    late.iter().for_each(|(_, peer)| client.doubt(peer));
+    third.accept().await.unwrap();
+    assert!(began.elapsed() >= socket::patience());
+}
+
+#[tokio::test]
+async fn m8_a_probe_asks_nothing_of_the_peers_process() {
+    let (client, (peer, address)) = (Client::new(Handle::current()), starved().await);
+    client.probe(vec![address]);
+    let (mut knock, _) = peer.accept().await.unwrap();
+    assert_eq!(knock.read(&mut [0]).await.unwrap(), 0);
+}
