@@ -62,6 +62,8 @@ pub struct Scan {
     pub extents: Arc<[Extent]>,
     /// The share of the table that the extents cover.
     pub share: f64,
+    /// Another branch of a split reads the same rows. The two share their estimates.
+    pub is_copied: bool,
 }
 
 /// A row group, or a part of one.

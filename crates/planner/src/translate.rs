@@ -147,6 +147,7 @@ impl Translator<'_> {
             filters,
             runtime_filters: Vec::new(),
             spans: Default::default(),
+            is_copied: false,
             extents: extents.into(),
             share: 1.0,
         }))

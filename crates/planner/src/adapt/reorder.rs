@@ -14,6 +14,8 @@
 //!
 //! The split is right because a join graph is linear in each input that is not attached.
 
+use std::collections::BTreeSet;
+
 use pivotwell_protocol::{ExchangeId, ExprId, JoinId, Operator, PivotKind};
 
 use super::{Pivot, Site, Situation, rejoined};
@@ -22,7 +24,7 @@ use crate::cost::{self, WORTHWHILE};
 use crate::graph::{Graph, Set};
 use crate::legality;
 use crate::order::{Search, Tree};
-use crate::plan::{Columns, Filling, Join, Origin, Plan};
+use crate::plan::{Columns, Filling, Join, Origin, Plan, Source};
 
 /// Before any join has begun, the old order has nothing to be said for it.
 const WORTHWHILE_AT_FIRST: f64 = 0.99;
@@ -209,6 +211,7 @@ fn through(
             let again = order(situation, &done, scope, bias)?;
             saving += joining_kept - again.after - inputs(&done);
             branches.push(without_filters(again.plan));
+            note_copies(&mut branches);
         }
         let plan = Plan::union(branches);
         candidates.push(Candidate { plan, changed, gives_up: Vec::new(), stake, saving });
@@ -249,6 +252,19 @@ fn without_filters(mut plan: Plan) -> Plan {
         }
     });
     plan
+}
+
+/// Marks the scans of the last branch, in all branches.
+pub(super) fn note_copies(branches: &mut [Plan]) {
+    let mut copied = BTreeSet::new();
+    for (index, branch) in branches.iter_mut().rev().enumerate() {
+        branch.rewrite(&mut |node| {
+            if let Plan::Source(Source { origin: Origin::Table(scan), .. }) = node {
+                copied.extend((index == 0).then_some(scan.id));
+                scan.is_copied |= copied.contains(&scan.id);
+            }
+        });
+    }
 }
 
 /// The cheapest order of the graph under `root`, through which no stage may run.

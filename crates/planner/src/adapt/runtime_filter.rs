@@ -48,6 +48,8 @@ impl Fate {
 struct Above {
     fate: Fate,
     can_fail: bool,
+    /// The filter goes to all branches of a union.
+    has_union: bool,
 }
 
 /// A filter on its way down.
@@ -151,7 +153,12 @@ pub fn runtime_filter(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivo
     let (mut filtered, mut reached) = (join.clone(), Vec::new());
     for (column, mut offer) in offers {
         let Offer { key, distinct, .. } = offer;
-        if courier.offer(&mut offer, &mut filtered.probe, column, Above { fate, can_fail: false }) {
+        if courier.offer(
+            &mut offer,
+            &mut filtered.probe,
+            column,
+            Above { fate, can_fail: false, has_union: false },
+        ) {
             let values =
                 offer.narrowed.iter().map(|&column| Narrowing::Values { column, distinct });
             courier.narrowings.extend(values);
@@ -206,7 +213,10 @@ impl Courier<'_> {
     ) -> bool {
         let facts = self.situation.facts;
         let taken = match plan {
-            Plan::Source(Source { origin: Origin::Table(scan), stage: None, .. }) => {
+            // Narrowed alone, one copy would make the other look small enough for any join.
+            Plan::Source(Source { origin: Origin::Table(scan), stage: None, .. })
+                if !scan.is_copied || above.has_union =>
+            {
                 let taken = self.offer_keys(offer, scan, column, above.fate)
                     || self.offer_span(offer, scan, column);
                 offer.tables.extend(taken.then(|| facts.tables[scan.table.index()].name.clone()));
@@ -222,6 +232,7 @@ impl Courier<'_> {
                     let above = Above {
                         fate: if apply.needs.is_some() { Fate::Stored } else { above.fate },
                         can_fail: above.can_fail || legality::can_fail(&apply.operator, facts),
+                        ..above
                     };
                     let taken = self.offer(offer, &mut apply.input, below, above);
                     self.note_distortion(offer, taken && distorts);
@@ -233,7 +244,9 @@ impl Courier<'_> {
             Plan::Union(inputs) => {
                 inputs
                     .iter_mut()
-                    .map(|input| self.offer(offer, input, column, above))
+                    .map(|input| {
+                        self.offer(offer, input, column, Above { has_union: true, ..above })
+                    })
                     .filter(|&taken| taken)
                     .count()
                     > 0
@@ -303,7 +316,7 @@ impl Courier<'_> {
             let stored = side == Side::Build || join.strategy == Strategy::Shuffle;
             let fate = above.fate.max(if stored { Fate::Stored } else { Fate::Joined });
             let plan = if side == Side::Probe { &mut join.probe } else { &mut join.build };
-            let is_taken = self.offer(offer, plan, column, Above { fate, can_fail });
+            let is_taken = self.offer(offer, plan, column, Above { fate, can_fail, ..above });
             self.note_distortion(offer, is_taken && distorts);
             taken |= is_taken;
         }

@@ -132,6 +132,23 @@ fn an_exchange_between_joins_is_kept_and_split_at_once_it_holds_much() {
 }
 
 #[test]
+fn a_scan_that_a_split_has_copied_is_not_filtered_in_one_branch_alone() {
+    let is_filtered = |is_split: bool| {
+        let tables = [STAR[0], ("depots", 1_000_000, 1000)];
+        let mut story = Story::new(&tables, as_written(JoinStrategy::Auto));
+        let other_branch = story.planner.plans[0].clone();
+        let mut branches = [other_branch.clone(), other_branch];
+        if is_split {
+            reorder::note_copies(&mut branches);
+        }
+        story.planner.plans[0] = branches[0].clone();
+        story.run_until(|_| false);
+        story.pivots.iter().any(|it| it.kind == PivotKind::RuntimeFilter)
+    };
+    assert_eq!([false, true].map(is_filtered), [true, false]);
+}
+
+#[test]
 fn a_shuffle_becomes_a_broadcast_if_enough_of_its_probe_side_is_left() {
     let tables = [("scans", 3_000_000, 3_000_000), ("vans", 2_000_000, 2_000_000)];
     let mut story = scanning(Story::new(&tables, as_written(JoinStrategy::Shuffle)), 1);
