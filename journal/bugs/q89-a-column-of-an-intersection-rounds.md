@@ -1,10 +1,12 @@
-# q89: a `numeric` column that `CREATE TABLE AS` made with `EXCEPT` or `INTERSECT` rounds (open)
+# q89: a `numeric` column that `CREATE TABLE AS` made with `EXCEPT` or `INTERSECT` rounded
 
-**How it shows.** After `CREATE TABLE w AS SELECT id FROM t EXCEPT SELECT 0.5`, an `INSERT` of 0.75 stores 0.8. With `UNION` it stores
+**How it showed.** After `CREATE TABLE w AS SELECT id FROM t EXCEPT SELECT 0.5`, an `INSERT` of 0.75 stored 0.8. With `UNION` it stored
 0.75, as PostgreSQL does with all three. The fuzzer of statements found it with seed 46394.
 
-**Cause, not confirmed.** These two are joins in the plan, so the column may pass for a copy of the left side's, which keeps its scale.
+**Cause.** These two are joins in the plan, so the column passed for a copy of the left side's, and kept the scale in which both sides met.
 
-**Tried.** Nothing yet.
+**Fix.** As with `UNION`, the column keeps a scale or a length only if both sides declare the same.
 
 **Test.** `test_q89_…` in `tests/bugs/test_statements.py`.
+
+**Cost.** None.

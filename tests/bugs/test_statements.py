@@ -273,10 +273,22 @@ def test_q85_a_shared_column_has_the_final_type_of_both_sides(agree, sql):
     agree(sql)
 
 
-@known_issue("a numeric column that CREATE TABLE AS made with EXCEPT or INTERSECT rounds new rows")
 def test_q89_a_column_of_a_difference_does_not_round(agree):
     agree("""CREATE TABLE q89 AS SELECT id FROM t EXCEPT SELECT 0.5;
         INSERT INTO q89 VALUES (0.75); SELECT min(id) FROM q89""")
+
+
+@cases(
+    intersect="SELECT n FROM t INTERSECT SELECT 1.5",
+    copies="SELECT n FROM t EXCEPT ALL SELECT n::numeric(12, 3) FROM t",
+    whole="SELECT id FROM t INTERSECT ALL SELECT n FROM t",
+    inside="SELECT * FROM (SELECT id FROM t EXCEPT SELECT 0.5 UNION SELECT id FROM u) z",
+    alike="SELECT n FROM t EXCEPT SELECT n FROM t",
+)
+def test_q89_a_column_rounds_only_if_all_that_meet_in_it_agree(agree, sql, request):
+    table = f"q89_{request.node.callspec.id}"
+    agree(f"""CREATE TABLE {table} AS {sql}; INSERT INTO {table} VALUES (0.12345);
+        SELECT * FROM {table} ORDER BY 1""")
 
 
 @known_issue("a huge RANGE offset, or a percentile's varying fraction, fails on a plain numeric")

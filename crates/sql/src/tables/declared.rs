@@ -4,7 +4,7 @@
 //! One that is computed has neither.
 
 use arrow::datatypes::{DataType, Field};
-use datafusion::common::Column;
+use datafusion::common::{Column, NullEquality};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan, TableScan};
 use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
@@ -68,7 +68,7 @@ impl Declared {
             LogicalPlan::Values(node) => {
                 return agreed(node.values.iter().map(|row| Self::by_cast(&row[at])));
             }
-            LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Subquery(_) => {
+            _ if meet_by_position(plan) => {
                 let inputs = plan.inputs();
                 let each = inputs
                     .iter()
@@ -156,6 +156,16 @@ impl Declared {
         // An external table has that type for a plain `numeric`.
         let is_plain = *field.data_type() == PROVISIONAL_NUMERIC;
         declared.unwrap_or(if is_plain { Self::COMPUTED } else { Self::default() })
+    }
+}
+
+/// Whether each column has the type of the same column of all inputs.
+fn meet_by_position(plan: &LogicalPlan) -> bool {
+    match plan {
+        // It is an `INTERSECT` or an `EXCEPT`.
+        LogicalPlan::Join(join) => join.null_equality == NullEquality::NullEqualsNull,
+        LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Subquery(_) => true,
+        _ => false,
     }
 }
 
