@@ -271,7 +271,6 @@ def test_m8_a_crowd_of_workers_calms_down_after_a_cut(tmp_path):
     subprocess.run(command, cwd=paths.ROOT, check=True)
 
 
-@known_issue("array_has refuses a constant beside a stored array of numerics", strict=False)
 def test_q88_array_has_finds_a_constant_among_stored_numerics(tmp_path):
     with small_cluster(tmp_path) as cluster:
         run(cluster, "CREATE TABLE t AS SELECT ARRAY[1.5, 2.5] AS l")

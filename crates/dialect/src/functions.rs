@@ -48,8 +48,8 @@ pub use self::arrays::{
 };
 pub use self::bytes::{BYTE_LENGTH, TO_BYTEA, TO_UUID, UUID, is_bytea, read_bytea};
 pub use self::casts::{
-    NARROW, TO_NUMBER, TO_NUMERIC, TRY_NUMBER, as_cast, digits_of, fitting_type, numeric_type,
-    to_number,
+    NARROW, TO_NUMBER, TO_NUMERIC, TRIMMED, TRY_NUMBER, as_cast, digits_of, fitting_type,
+    numeric_type, to_number,
 };
 pub use self::clock::{STATEMENT_TIMESTAMP, instant};
 pub use self::coalesce::COALESCE;
@@ -62,7 +62,7 @@ pub use self::kinds::{ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, BYTE_NUMBER, ITEMS, K
 pub use self::math::{of_decimals, of_double, rounded_type};
 pub use self::number::{
     Number, Numbers, PROVISIONAL_NUMERIC, holds_plain_numeric, is_fraction, is_number,
-    is_plain_numeric, plain_numeric, plain_numerics, provisional_type,
+    is_plain_numeric, plain_numeric, plain_numerics, provisional_type, with_replaced,
 };
 pub use self::numeric::{
     ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, REMAINDER, SUBTRACT, lost_float,

@@ -6,7 +6,7 @@
 use std::str::FromStr;
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray};
+use datafusion::arrow::array::{Array, ArrayData, ArrayRef, AsArray, PrimitiveArray, make_array};
 use datafusion::arrow::datatypes::{
     ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, DecimalType, Float32Type,
     Float64Type, Int16Type, Int32Type, Int64Type, i256,
@@ -18,15 +18,15 @@ use pivotwell_protocol::{Error, SqlState};
 use super::conversion::cast;
 use super::decimal::{Decimal, MOST_DIGITS, Rounding};
 use super::number::{
-    Number, Numbers, PROVISIONAL_NUMERIC, is_plain_numeric, numeric_texts, plain_numeric,
-    plain_numerics, provisional_type,
+    Number, Numbers, PROVISIONAL_NUMERIC, holds_plain_numeric, is_plain_numeric, numeric_texts,
+    plain_numeric, plain_numerics, provisional_type,
 };
-use super::numeric::{for_each_row, lost_float};
+use super::numeric::{for_each_row, lost_float, numbers};
 use super::{Definition, Function, Kernel, as_given, define};
 use crate::error::{out_of_range, raise};
 use crate::names::type_name;
 
-pub const ALL: [&Function; 4] = [&TO_NUMBER, &NARROW, &TRY_NUMBER, &TO_NUMERIC];
+pub const ALL: [&Function; 5] = [&TO_NUMBER, &NARROW, &TRY_NUMBER, &TO_NUMERIC, &TRIMMED];
 
 /// `cast_number(value, like)` has the type of `like`.
 pub static TO_NUMBER: Function =
@@ -46,6 +46,25 @@ pub static TO_NUMERIC: Function = LazyLock::new(|| {
     let returns = |types: &[DataType]| Ok(provisional_type(&numeric_type(&types[0])));
     define("to_numeric", as_given, returns, |args, to| to_number(&args[0], to))
 });
+
+/// The value with no trailing zeros in its plain `numeric`s, at any depth. So equal values have equal bytes.
+pub static TRIMMED: Function = LazyLock::new(|| {
+    define("__trimmed", as_given, |types| Ok(types[0].clone()), |args, _| trimmed(&args[0]))
+});
+
+#[recursive::recursive]
+fn trimmed(values: &ArrayRef) -> Result<ArrayRef> {
+    if is_plain_numeric(values.data_type()) {
+        return numbers(std::slice::from_ref(values), values.data_type(), |[it]| Ok(it.trimmed()));
+    }
+    if !holds_plain_numeric(values.data_type()) {
+        return Ok(values.clone());
+    }
+    let whole = values.to_data();
+    let part = |part: &ArrayData| Ok(trimmed(&make_array(part.clone()))?.into_data());
+    let parts = whole.child_data().iter().map(part).collect::<Result<_>>()?;
+    Ok(make_array(whole.into_builder().child_data(parts).build()?))
+}
 
 fn conversion(name: &'static str, kernel: Kernel) -> Arc<ScalarUDF> {
     let accepts = |types: &[DataType]| as_given(types).filter(|types| types.len() == 2);

@@ -17,7 +17,7 @@ use num_bigint::{BigInt, Sign};
 
 pub use self::column::{
     Numbers, PROVISIONAL_NUMERIC, holds_plain_numeric, is_fraction, is_number, is_plain_numeric,
-    numeric_keys, numeric_texts, plain_numeric, plain_numerics, provisional_type,
+    numeric_keys, numeric_texts, plain_numeric, plain_numerics, provisional_type, with_replaced,
 };
 pub use self::powers::{exp, ln, log, power, sqrt};
 use super::decimal::{Computed, Decimal, Fault, MOST_DIGITS, Rounding};

@@ -14,9 +14,9 @@ use super::implicit::is_quoted;
 use super::unify::common_type;
 use crate::algebra::balanced;
 use crate::functions::{
-    CAST_ITEMS, CONCATENATION, JSON_SCALAR, Json, PRINT, READ_ARRAY, TEXT, TO_JSON, TO_UUID, UUID,
-    array_items, failure, holds_plain_numeric, is_fraction, is_number, is_plain_numeric,
-    is_printed, is_row, item_type, plain_numeric, provisional_type,
+    CAST_ITEMS, CONCATENATION, ITEM, JSON_SCALAR, Json, PRINT, READ_ARRAY, SORT_LIST, TEXT,
+    TO_JSON, TO_UUID, TRIMMED, UUID, array_items, direction, failure, holds_plain_numeric,
+    is_fraction, is_number, is_plain_numeric, is_printed, is_row, item_type, plain_numeric,
 };
 use crate::local_time::casts_time;
 
@@ -140,21 +140,48 @@ fn lists_and_items(function: &str) -> &'static str {
     }
 }
 
-/// DataFusion's own functions of lists, which would compare the texts of plain `numeric`s.
-fn compares_bytes(function: &str) -> bool {
-    let kinds = [
-        "distinct",
-        "except",
-        "has",
-        "intersect",
-        "max",
-        "min",
-        "remove",
-        "replace",
-        "sort",
-        "union",
-    ];
-    function.strip_prefix("array_").is_some_and(|rest| kinds.iter().any(|it| rest.starts_with(it)))
+/// The same for DataFusion's own functions, which tell items apart by their bytes.
+fn compared_by_bytes(function: &str) -> &'static str {
+    match function {
+        "array_distinct" => "L",
+        "array_except" | "array_has_all" | "array_has_any" | "array_intersect" | "array_union" => {
+            "LL"
+        }
+        "array_has" | "array_position" | "array_positions" => "Li",
+        "array_remove" | "array_remove_all" | "array_remove_n" => "Li",
+        "array_replace" | "array_replace_all" | "array_replace_n" => "Lii",
+        _ => "",
+    }
+}
+
+/// What stands for a function that would order plain `numeric`s by their texts.
+fn ordered_by_value(call: &ScalarFunction) -> Result<Option<Expr>> {
+    let is = |at: usize, words: [&str; 2]| {
+        let Some(option) = call.args.get(at) else { return Ok(true) };
+        match option.as_literal().and_then(ScalarValue::try_as_str).flatten() {
+            Some(word) if word.eq_ignore_ascii_case(words[0]) => Ok(true),
+            Some(word) if word.eq_ignore_ascii_case(words[1]) => Ok(false),
+            _ => Err(failure(
+                SqlState::INVALID_PARAMETER_VALUE,
+                format!(
+                    "argument {} of array_sort must be '{}' or '{}'",
+                    at + 1,
+                    words[0],
+                    words[1]
+                ),
+            )),
+        }
+    };
+    let sorted = |is_ascending, nulls_first| {
+        let order = ScalarValue::Utf8View(Some(direction(is_ascending, nulls_first).into()));
+        SORT_LIST.call(vec![call.args[0].clone(), lit(order)])
+    };
+    Ok(Some(match call.name() {
+        "array_sort" => sorted(is(1, ["ASC", "DESC"])?, is(2, ["NULLS FIRST", "NULLS LAST"])?),
+        "array_min" => ITEM.call(vec![sorted(true, false), lit(1_i64)]),
+        "array_max" => ITEM.call(vec![sorted(false, false), lit(1_i64)]),
+        _ => return Ok(None),
+    }))
 }
 
 /// Gives a call's lists and items their types. Returns what it stands for, if that is another.
@@ -178,16 +205,16 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<E
         check_cast(&value.get_type(schema)?, &DataType::Float64)?;
         *value = json_scalar(std::mem::take(value), false);
     }
-    if compares_bytes(call.name()) {
-        for operand in &mut call.args {
-            let own = operand.get_type(schema)?;
-            *operand = expr::convert(std::mem::take(operand), &own, &provisional_type(&own));
-        }
+    let is_plain = |it: &Expr| it.get_type(schema).is_ok_and(|it| holds_plain_numeric(&it));
+    let has_plain = call.name().starts_with("array_") && call.args.iter().any(is_plain);
+    if has_plain && let Some(ordered) = ordered_by_value(call)? {
+        return Ok(Some(ordered));
     }
     if call.func == *CONCATENATION {
         call.func = array_concat_udf();
     }
-    let roles = lists_and_items(call.func.name());
+    let by_bytes = if has_plain { compared_by_bytes(call.func.name()) } else { "" };
+    let roles = if by_bytes.is_empty() { lists_and_items(call.func.name()) } else { by_bytes };
     let (mut operands, mut common) = (vec![], DataType::Null);
     for (operand, role) in call.args.iter_mut().zip(roles.chars()) {
         let own = operand.get_type(schema)?;
@@ -220,6 +247,9 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<E
         *operand = expr::convert(std::mem::take(operand), &own, &wanted);
         if sees_hidden && role == 'L' && operand.any_column_refs() {
             *operand = convert(std::mem::take(operand), &wanted, &wanted);
+        }
+        if !by_bytes.is_empty() {
+            *operand = TRIMMED.call(vec![std::mem::take(operand)]);
         }
     }
     Ok(None)

@@ -23,8 +23,8 @@ use crate::aggregates::{SUM_BIGINT, SUM_REAL, of_exact_numbers};
 use crate::error::raise;
 use crate::functions::time::{INTERVAL, INTERVAL_SPAN};
 use crate::functions::{
-    COALESCE, Decimal, FIRST_PRESENT, MULTIPLY, ORDER_KEY, TO_BYTEA, TO_TEXT, is_fraction,
-    is_number, is_plain_numeric, plain_numeric,
+    COALESCE, Decimal, FIRST_PRESENT, MULTIPLY, ORDER_KEY, TO_BYTEA, TO_TEXT, holds_plain_numeric,
+    is_fraction, is_number, plain_numeric, with_replaced,
 };
 use crate::local_time::casts_time;
 
@@ -223,7 +223,7 @@ pub fn coerce(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         if !is_untyped(&node.expr, &from) {
             check_conversion(&taker, &from, to)?;
         }
-        Ok(Transformed::yes(match numbers::converts(&from, to) || is_plain_numeric(&from) {
+        Ok(Transformed::yes(match numbers::converts(&from, to) || holds_plain_numeric(&from) {
             true => written_cast(*node.expr, &from, to)?,
             false => folded(Expr::Cast(node)),
         }))
@@ -233,16 +233,20 @@ pub fn coerce(expr: Expr, schema: &DFSchema) -> Result<Expr> {
 
 /// A call with doubles for its plain `numeric`s, if it has any. DataFusion takes those for no numbers.
 fn with_doubles(call: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
-    let is_plain = |arg: &Expr| arg.get_type(schema).is_ok_and(|it| is_plain_numeric(&it));
+    let plain_type = |arg: &Expr| arg.get_type(schema).ok().filter(holds_plain_numeric);
+    let is_plain = |arg: &Expr| plain_type(arg).is_some();
     let has_any = match call {
         Expr::ScalarFunction(call) => call.args.iter().any(is_plain),
         Expr::AggregateFunction(call) => call.params.args.iter().any(is_plain),
         Expr::WindowFunction(call) => call.params.args.iter().any(is_plain),
         _ => false,
     };
-    let double = |arg: Expr| match is_plain(&arg) {
-        true => Transformed::yes(convert(arg, &plain_numeric(), &DataType::Float64)),
-        false => Transformed::no(arg),
+    let double = |arg: Expr| match plain_type(&arg) {
+        Some(own) => {
+            let doubles = with_replaced(&own, &plain_numeric(), &DataType::Float64);
+            Transformed::yes(convert(arg, &own, &doubles))
+        }
+        None => Transformed::no(arg),
     };
     has_any.then(|| Ok(call.clone().map_children(|arg| Ok(double(arg)))?.data)).transpose()
 }

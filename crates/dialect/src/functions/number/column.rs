@@ -55,10 +55,18 @@ pub fn holds_plain_numeric(data_type: &DataType) -> bool {
 
 /// The type as a plan as written has it.
 pub fn provisional_type(data_type: &DataType) -> DataType {
-    let inner =
-        |it: &FieldRef| Arc::new(Field::clone(it).with_data_type(provisional_type(it.data_type())));
+    with_replaced(data_type, &plain_numeric(), &PROVISIONAL_NUMERIC)
+}
+
+/// The type with `to` in the place of `from`, at any depth.
+pub fn with_replaced(data_type: &DataType, from: &DataType, to: &DataType) -> DataType {
+    let inner = |it: &FieldRef| {
+        Arc::new(Field::clone(it).with_data_type(with_replaced(it.data_type(), from, to)))
+    };
     match data_type {
-        _ if is_plain_numeric(data_type) => PROVISIONAL_NUMERIC,
+        _ if data_type == from || is_plain_numeric(data_type) && is_plain_numeric(from) => {
+            to.clone()
+        }
         DataType::List(item) => DataType::List(inner(item)),
         DataType::LargeList(item) => DataType::LargeList(inner(item)),
         DataType::FixedSizeList(item, size) => DataType::FixedSizeList(inner(item), *size),
