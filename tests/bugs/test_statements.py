@@ -291,7 +291,6 @@ def test_q89_a_column_rounds_only_if_all_that_meet_in_it_agree(agree, sql, reque
         SELECT * FROM {table} ORDER BY 1""")
 
 
-@known_issue("a huge RANGE offset, or a percentile's varying fraction, fails on a plain numeric")
 @cases(
     offset="""SELECT count(*) OVER (ORDER BY n / 3 RANGE 9223372036854775807 PRECEDING)
         FROM t ORDER BY 1""",

@@ -9,8 +9,8 @@ use datafusion::common::{Result, plan_err};
 use pivotwell_protocol::{Error, SqlState};
 
 use super::{
-    Definition, Function, Numbers, PROVISIONAL_NUMERIC, TEXT, cast_like, define, failure,
-    is_plain_numeric, plain_numeric, print, to_number,
+    Definition, Function, Numbers, TEXT, cast_like, define, failure, is_plain_numeric,
+    plain_numeric, print, to_number,
 };
 use crate::error::raise;
 
@@ -39,19 +39,15 @@ pub static FIT_LENGTH: Function = LazyLock::new(|| {
 });
 
 /// `__fit_scale(number, like)` is the cast to the decimal type of `like`, and fails where that would
-/// round. It is for the computed columns of earlier versions, and for the key of a `RANGE`. A plain `numeric`
-/// that is made such a key need only keep eight of its digits.
+/// round. It is for the computed columns of earlier versions.
 pub static FIT_SCALE: Function = LazyLock::new(|| {
     cast_like("__fit_scale", |args, to| {
         let &DataType::Decimal128(_, scale) = to else { return plan_err!("{to} has no scale") };
         let (given, stored) = (&args[0], to_number(&args[0], to)?);
-        let may_round = *to == PROVISIONAL_NUMERIC;
         let (exact, scale) = (Numbers::of(&to_number(given, &plain_numeric())?)?, i32::from(scale));
         let mut all_fit = true;
         for row in (0..stored.len()).filter(|row| stored.is_valid(*row)) {
-            let value = exact.get(row)?.trimmed();
-            all_fit &=
-                value.scale <= scale || may_round && value.length() - value.scale + scale >= 8;
+            all_fit &= exact.get(row)?.trimmed().scale <= scale;
         }
         if all_fit {
             return Ok(stored);

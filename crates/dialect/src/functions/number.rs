@@ -5,6 +5,7 @@
 
 mod column;
 mod powers;
+mod range;
 mod wide;
 
 use std::borrow::Cow;
@@ -20,6 +21,7 @@ pub use self::column::{
     numeric_keys, numeric_texts, plain_numeric, plain_numerics, provisional_type, with_replaced,
 };
 pub use self::powers::{exp, ln, log, power, sqrt};
+pub use self::range::{RANGE_KEY, moved_range_keys};
 use super::decimal::{Computed, Decimal, Fault, MOST_DIGITS, Rounding};
 
 /// PostgreSQL's limits.

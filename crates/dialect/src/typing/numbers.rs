@@ -11,9 +11,8 @@ use datafusion::logical_expr::{
 
 use super::implicit::{Meeting, check_cast, is_quoted};
 use crate::functions::{
-    Decimal, FIT_SCALE, MOST_DIGITS, NARROW, Number, PROVISIONAL_NUMERIC, TO_NUMBER, TRY_NUMBER,
-    digits_of, fitting_type, is_fraction, is_number, is_plain_numeric, numeric_type, plain_numeric,
-    to_number,
+    Decimal, MOST_DIGITS, NARROW, Number, RANGE_KEY, TO_NUMBER, TRY_NUMBER, digits_of,
+    fitting_type, is_fraction, is_number, is_plain_numeric, numeric_type, plain_numeric, to_number,
 };
 use crate::names::type_name;
 
@@ -261,20 +260,27 @@ pub fn series(call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
 pub fn range_key(key: Expr, from: &DataType, frame: &WindowFrame) -> Result<Expr> {
     let offsets = [&frame.start_bound, &frame.end_bound].into_iter().filter_map(|it| match it {
         WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) => {
-            Some(Decimal::parse(offset.try_as_str()??)?.value)
+            Number::parse(offset.try_as_str()??)?.ok()
         }
         WindowFrameBound::CurrentRow => None,
     });
-    let to = match (nearest_type(from), offsets.map(|offset| offset.scale).max()) {
-        (_, None) => return Ok(key),
-        (whole, Some(..=0)) if whole.is_integer() => DataType::Int64,
-        (DataType::Decimal128(_, own), Some(scale)) => {
-            DataType::Decimal128(MOST_DIGITS as u8, scale.clamp(own.into(), MOST_DIGITS) as i8)
+    let digits = offsets.map(|it| (it.length() - it.scale, it.scale));
+    let Some((whole, scale)) = digits.reduce(|one, other| (one.0.max(other.0), one.1.max(other.1)))
+    else {
+        return Ok(key);
+    };
+    let to = match nearest_type(from) {
+        own if own.is_integer() && scale == 0 => DataType::Int64,
+        float if float.is_floating() => DataType::Float64,
+        own @ DataType::Decimal128(..)
+            if let Some((own_whole, own_scale)) = digits_of(&own)
+                && whole.max(own_whole) + scale.max(own_scale) <= MOST_DIGITS =>
+        {
+            DataType::Decimal128(MOST_DIGITS as u8, scale.max(own_scale) as i8)
         }
-        (plain, _) if is_plain_numeric(&plain) => {
-            return Ok(FIT_SCALE.call(vec![key, lit(ScalarValue::try_from(&PROVISIONAL_NUMERIC)?)]));
+        long if is_fraction(&long) => {
+            return Ok(RANGE_KEY.call(vec![super::expr::convert(key, from, &plain_numeric())]));
         }
-        (float, _) if float.is_floating() => DataType::Float64,
         _ => return not_impl_err!("a RANGE of {} cannot have this offset", type_name(from)),
     };
     Ok(super::expr::convert(key, from, &to))

@@ -38,6 +38,7 @@ const TIE_BLIND_WINDOWS: &[&str] = &["cume_dist", "dense_rank", "percent_rank", 
 const TOTAL_FUNCTIONS: &[&str] = &[
     "__character",
     "__first_present",
+    "__range_key",
     "__trimmed",
     "__varying",
     "__with_spaces",

@@ -19,7 +19,7 @@ use pivotwell_operators::exec::Batches;
 use pivotwell_operators::join::compact;
 
 use super::Call;
-use super::places::Places;
+use super::places::{Place, Places};
 
 /// A call's results in the order of the rows, in pieces of any length.
 pub(super) type Column = BoxStream<'static, Result<ArrayRef>>;
@@ -100,7 +100,7 @@ struct Edge {
     places: Places,
     unread: stream::Fuse<Batches>,
     /// The places of the counted rows that have been read and not passed.
-    ahead: std::vec::IntoIter<i128>,
+    ahead: std::vec::IntoIter<Place>,
     passed: usize,
     is_end: bool,
 }
@@ -109,9 +109,10 @@ impl Edge {
     /// How many counted rows lie before it, for each row of the next batch.
     async fn next(&mut self, current: &RecordBatch) -> Result<Vec<usize>> {
         let mut positions = Vec::with_capacity(current.num_rows());
+        let is_end = self.is_end;
         for bound in self.bounds.next(current)? {
             while let Some(place) = self.peek().await?
-                && (place < bound || self.is_end && place == bound)
+                && (place < &bound || is_end && place == &bound)
             {
                 self.ahead.next();
                 self.passed += 1;
@@ -121,7 +122,7 @@ impl Edge {
         Ok(positions)
     }
 
-    async fn peek(&mut self) -> Result<Option<i128>> {
+    async fn peek(&mut self) -> Result<Option<&Place>> {
         while self.ahead.as_slice().is_empty()
             && let Some(batch) = self.unread.try_next().await?
         {
@@ -132,7 +133,7 @@ impl Edge {
             }
             self.ahead = places.into_iter();
         }
-        Ok(self.ahead.as_slice().first().copied())
+        Ok(self.ahead.as_slice().first())
     }
 }
 

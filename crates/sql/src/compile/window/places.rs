@@ -13,11 +13,22 @@ use datafusion::common::{Result, ScalarValue, internal_err, not_impl_err};
 use datafusion::logical_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits};
 use datafusion::physical_expr::PhysicalSortExpr;
 use pivotwell_calendar::{Interval, Zone};
+use pivotwell_dialect::moved_range_keys;
 
 use super::Boundaries;
 
 /// The place of NULLs that come last. Its negative is that of NULLs that come first.
 const NULLS: i128 = i128::MAX;
+
+/// The keys of long `numeric`s all lie at 0, where their bytes tell them apart.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Place(i128, Box<[u8]>);
+
+impl From<i128> for Place {
+    fn from(whole: i128) -> Self {
+        Self(whole, Box::default())
+    }
+}
 
 /// Whether the frame's edges are found by arithmetic on the key.
 pub(super) fn has_range_offset(frame: &WindowFrame) -> bool {
@@ -61,7 +72,7 @@ impl Places {
         Self { scale, bound }
     }
 
-    pub fn next(&mut self, batch: &RecordBatch) -> Result<Vec<i128>> {
+    pub fn next(&mut self, batch: &RecordBatch) -> Result<Vec<Place>> {
         let rows = batch.num_rows();
         let (direction, offset) = match &self.bound {
             WindowFrameBound::Preceding(offset) => (-1, Some(offset)),
@@ -69,20 +80,20 @@ impl Places {
             WindowFrameBound::Following(offset) => (1, Some(offset)),
         };
         if self.bound.is_unbounded() {
-            return Ok(vec![direction * NULLS; rows]);
+            return Ok(vec![(direction * NULLS).into(); rows]);
         }
         Ok(match &mut self.scale {
             Scale::Rows { next } => {
                 let first = *next + direction * digits(offset)?;
                 *next += rows as i128;
-                (first..first + rows as i128).collect()
+                (first..first + rows as i128).map(Place::from).collect()
             }
             Scale::Groups { peers, current } => {
                 let shift = direction * digits(offset)?;
                 let mut starts = peers.next(batch)?.into_iter().peekable();
                 let place = |row| {
                     *current += i128::from(starts.next_if_eq(&row).is_some());
-                    *current + shift
+                    Place::from(*current + shift)
                 };
                 (0..rows).map(place).collect()
             }
@@ -90,9 +101,16 @@ impl Places {
                 let keys = key.expr.evaluate(batch)?.into_array(rows)?;
                 let sign = if key.options.descending { -1 } else { 1 };
                 let null = if key.options.nulls_first { -NULLS } else { NULLS };
+                if keys.data_type().is_string() {
+                    let offset = offset.and_then(|it| it.try_as_str()?).unwrap_or("0");
+                    let moved = moved_range_keys(&keys, sign, direction, offset)?;
+                    let place =
+                        |it: Option<&[u8]>| it.map_or(null.into(), |it| Place(0, it.into()));
+                    return Ok(moved.iter().map(place).collect());
+                }
                 let place = |(row, moved): (usize, i128)| match keys.is_valid(row) {
-                    true => sign * moved.clamp(1 - NULLS, NULLS - 1),
-                    false => null,
+                    true => Place::from(sign * moved.clamp(1 - NULLS, NULLS - 1)),
+                    false => null.into(),
                 };
                 moved(&keys, sign * direction, offset)?.into_iter().enumerate().map(place).collect()
             }
