@@ -202,7 +202,6 @@ def test_q86_a_product_can_have_over_38_digits(engines):
     assert_same(engines, "SELECT big::numeric * big * big FROM amounts")
 
 
-@known_issue("the text of a numeric(38, 20) or of sum(DISTINCT …) lacks trailing zeros")
 @pytest.mark.parametrize("value", ["min(price)::numeric(38, 20)", "sum(DISTINCT v)"])
 def test_q87_every_text_has_its_zeros(engines, value):
     assert_same(engines, f"SELECT ({value})::text FROM amounts WHERE id = 2")

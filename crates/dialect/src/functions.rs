@@ -61,9 +61,9 @@ pub use self::json::{JSON_SCALAR, Json, TO_JSON};
 pub use self::kinds::{ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, BYTE_NUMBER, ITEMS, Kind, OF_KIND};
 pub use self::math::{of_decimals, of_double, rounded_type};
 pub use self::number::{
-    Number, Numbers, PROVISIONAL_NUMERIC, RANGE_KEY, holds_plain_numeric, is_fraction, is_number,
-    is_plain_numeric, moved_range_keys, plain_numeric, plain_numerics, provisional_type,
-    with_replaced,
+    Number, Numbers, PROVISIONAL_NUMERIC, RANGE_KEY, STATED_SCALE, holds_plain_numeric,
+    is_fraction, is_number, is_plain_numeric, moved_range_keys, plain_numeric, plain_numerics,
+    provisional_type, with_replaced,
 };
 pub use self::numeric::{
     ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, REMAINDER, SUBTRACT, lost_float,

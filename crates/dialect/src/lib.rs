@@ -51,10 +51,10 @@ pub use empty::assume_empty;
 pub use error::{raise, to_error};
 pub use functions::{
     Attempt, CHECK_UNIQUE, CHECKED, FIT_LENGTH, FIT_SCALE, Json, Kind, PROVISIONAL_NUMERIC,
-    TO_CHARACTER, TO_VARYING, UUID, array_items, as_cast, float_text, holds_plain_numeric,
-    is_internal, is_number, is_plain_numeric, is_row, is_varying, moved_range_keys, operator_of,
-    padded, padded_width, plain_numeric, print, provisional_type, quote_name, read_bytea, varying,
-    written_cast,
+    STATED_SCALE, TO_CHARACTER, TO_VARYING, UUID, array_items, as_cast, float_text,
+    holds_plain_numeric, is_internal, is_number, is_plain_numeric, is_row, is_varying,
+    moved_range_keys, operator_of, padded, padded_width, plain_numeric, print, provisional_type,
+    quote_name, read_bytea, varying, written_cast,
 };
 pub use limits::check_length;
 pub use local_time::{

@@ -31,6 +31,9 @@ pub use self::with_names::{
 };
 
 pub fn rewrite(statement: &mut Statement, series: SeriesColumn) -> Result<()> {
+    if let Statement::CreateExternalTable(table) = statement {
+        exprs::with_final_numerics(table);
+    }
     let Some(statement) = crate::parse::standard_part(statement) else { return Ok(()) };
     let mut rewriter = Rewriter { series, names_series: tables::names_series(&*statement) };
     statement.visit(&mut rewriter).break_value().map_or(Ok(()), Err)

@@ -197,7 +197,7 @@ impl<'a> Typing<'a> {
             parameters.look_over(&plan);
         }
         let typed = match plan {
-            LogicalPlan::TableScan(_) => self.exprs(plan).and_then(time::read_as_intervals),
+            LogicalPlan::TableScan(_) => self.exprs(plan).and_then(as_read),
             LogicalPlan::Union(mut node) => {
                 if self.keeps_zeros {
                     zeros::keep_in_columns(node.inputs.iter_mut().collect())?;
@@ -389,6 +389,18 @@ impl<'a> Typing<'a> {
             }
         })
     }
+}
+
+/// A scan's columns, in the types that they have from the moment that they are read.
+fn as_read(scan: LogicalPlan) -> Result<LogicalPlan> {
+    let schema = scan.schema().clone();
+    let read = |(table, field): (Option<&TableReference>, &FieldRef)| {
+        let column = Column::from((table, field));
+        let value = time::as_interval(&column, field).or_else(|| numbers::as_plain(&column, field));
+        value.map_or_else(|| column.clone().into(), |value| named(value, &column))
+    };
+    let values: Vec<_> = schema.iter().map(read).collect();
+    if values == columns(&schema) { Ok(scan) } else { project(scan, values) }
 }
 
 /// The comparison with a subquery is typed later, when a constant no longer has its author's zone.

@@ -219,14 +219,9 @@ fn strings(array: &ArrayRef) -> Result<StringViewArray> {
 }
 
 fn decimal(array: &ArrayRef, binary: bool) -> Result<Writer> {
-    let has_no_scale = *array.data_type() == pivotwell_dialect::PROVISIONAL_NUMERIC;
     let write = move |unscaled: &str, scale, out: &mut Vec<u8>| {
         let start = out.len();
         text::decimal(unscaled, scale, out);
-        if has_no_scale {
-            while out.pop_if(|digit| *digit == b'0').is_some() {}
-            out.pop_if(|point| *point == b'.');
-        }
         if binary {
             numeric::encode(&out.split_off(start), out);
         }

@@ -175,7 +175,6 @@ pub fn type_size(postgres: &Type) -> i16 {
 /// The precision and scale of a decimal, as PostgreSQL packs them. Other types have -1.
 pub fn type_modifier(data_type: &DataType) -> i32 {
     match *data_type {
-        _ if *data_type == pivotwell_dialect::PROVISIONAL_NUMERIC => -1,
         DataType::Decimal128(precision, scale @ 0..)
         | DataType::Decimal256(precision, scale @ 0..) => {
             (i32::from(precision) << 16 | i32::from(scale)) + 4

@@ -18,8 +18,8 @@ use pivotwell_protocol::{Error, SqlState};
 use super::conversion::cast;
 use super::decimal::{Decimal, MOST_DIGITS, Rounding};
 use super::number::{
-    Number, Numbers, PROVISIONAL_NUMERIC, holds_plain_numeric, is_plain_numeric, numeric_texts,
-    plain_numeric, plain_numerics, provisional_type,
+    Number, Numbers, holds_plain_numeric, is_plain_numeric, numeric_texts, plain_numeric,
+    plain_numerics, provisional_type,
 };
 use super::numeric::{for_each_row, lost_float, numbers};
 use super::{Definition, Function, Kernel, as_given, define};
@@ -114,7 +114,6 @@ pub fn fitting_type(whole: i32, scale: i32) -> DataType {
     const FEW_DECIMALS: i32 = 12;
     let precision = (whole.max(0) + scale).max(1);
     match DataType::Decimal128(precision.min(MOST_DIGITS) as u8, scale as i8) {
-        PROVISIONAL_NUMERIC => plain_numeric(),
         short if precision <= MOST_DIGITS || scale <= FEW_DECIMALS => short,
         _ => plain_numeric(),
     }
@@ -170,10 +169,7 @@ impl Conversion<'_> {
             }
             exact if exact.is_numeric() => {
                 let numbers = Numbers::of(&cast(values, &numeric_type(exact))?)?;
-                match *exact {
-                    PROVISIONAL_NUMERIC => each(&|row| numbers.get(row).map(Number::trimmed)),
-                    _ => each(&|row| numbers.get(row)),
-                }
+                each(&|row| numbers.get(row))
             }
             _ => {
                 let texts = cast(values, &DataType::Utf8View)?;

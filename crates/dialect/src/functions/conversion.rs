@@ -5,11 +5,11 @@ use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray};
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
-use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
+use datafusion::arrow::datatypes::{DataType, Float32Type, Float64Type};
 use datafusion::common::Result;
 
 use super::decimal::Decimal;
-use super::number::{PROVISIONAL_NUMERIC, is_plain_numeric, numeric_texts};
+use super::number::{is_plain_numeric, numeric_texts};
 use super::time::print_time;
 use super::{Function, as_given, define};
 
@@ -23,7 +23,7 @@ pub fn cast(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
 pub fn prints_differently(data_type: &DataType) -> bool {
     data_type.is_temporal()
         || is_plain_numeric(data_type)
-        || [DataType::Float32, DataType::Float64, PROVISIONAL_NUMERIC].contains(data_type)
+        || [DataType::Float32, DataType::Float64].contains(data_type)
 }
 
 pub static TO_TEXT: Function = LazyLock::new(|| {
@@ -37,11 +37,6 @@ pub static TO_TEXT: Function = LazyLock::new(|| {
         |args, _| {
             let values = &args[0];
             let text: StringViewArray = match values.data_type() {
-                &DataType::Decimal128(_, scale) => {
-                    let print =
-                        |digits| Decimal { digits, scale: scale.into() }.trimmed().to_string();
-                    values.as_primitive::<Decimal128Type>().iter().map(|v| v.map(print)).collect()
-                }
                 DataType::Float32 => values
                     .as_primitive::<Float32Type>()
                     .iter()

@@ -81,7 +81,6 @@ static OF_DECIMALS: LazyLock<Vec<Exact>> = LazyLock::new(|| {
         exact!("trunc" as "numeric_trunc_to", as_fine, |x, n| Ok(x.rounded(places(&n), TowardZero)), |[x, n]| Ok(x.rounded(short_places(n), TowardZero))),
         exact!("signum" as "numeric_sign", whole, |x| Ok(x.sign()), |[x]| Ok(Decimal::whole(x.digits.signum()))),
         exact!("abs" as "numeric_abs", |types| Ok(types[0].clone()), |x| Ok(x.magnitude()), |[x]| Ok(Decimal { digits: x.digits.abs(), ..x })),
-        exact!("trim_scale" as "__trim_scale", plain, |x| Ok(x.trimmed())),
         exact!("sqrt" as "numeric_sqrt", plain, |x| number::sqrt(x)),
         exact!("exp" as "numeric_exp", plain, |x| number::exp(x)),
         exact!("ln" as "numeric_ln", plain, |x| number::ln(x)),

@@ -17,8 +17,9 @@ use datafusion::common::ScalarValue;
 use num_bigint::{BigInt, Sign};
 
 pub use self::column::{
-    Numbers, PROVISIONAL_NUMERIC, holds_plain_numeric, is_fraction, is_number, is_plain_numeric,
-    numeric_keys, numeric_texts, plain_numeric, plain_numerics, provisional_type, with_replaced,
+    Numbers, PROVISIONAL_NUMERIC, STATED_SCALE, holds_plain_numeric, is_fraction, is_number,
+    is_plain_numeric, numeric_keys, numeric_texts, plain_numeric, plain_numerics, provisional_type,
+    with_replaced,
 };
 pub use self::powers::{exp, ln, log, power, sqrt};
 pub use self::range::{RANGE_KEY, moved_range_keys};
@@ -67,8 +68,8 @@ impl Number {
     /// As a constant of the narrowest type.
     pub fn to_scalar(&self) -> Computed<ScalarValue> {
         match self.to_decimal().and_then(Decimal::to_scalar) {
-            Some(constant) if constant.data_type() != PROVISIONAL_NUMERIC => Ok(constant),
-            _ => Ok(column::constant(&self.within_limits()?.to_string())),
+            Some(constant) => Ok(constant),
+            None => Ok(column::constant(&self.within_limits()?.to_string())),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 
+use datafusion::sql::parser::CreateExternalTable;
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, Array, ArrayElemTypeDef, BinaryOperator, CastKind, CharacterLength, DataType,
     ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
@@ -81,6 +82,17 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
             format: None,
             array: false,
         } => convert(*value, data_type),
+        Expr::Cast {
+            kind,
+            expr,
+            data_type:
+                DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None),
+            format,
+            array,
+        } => {
+            let data_type = plain_numeric();
+            call(PROVISIONAL.name(), vec![Expr::Cast { kind, expr, data_type, format, array }])
+        }
         Expr::TypedString(TypedString {
             data_type:
                 data_type @ (DataType::Numeric(_)
@@ -251,10 +263,10 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
         {
             call(TO_NUMERIC.name(), vec![value])
         }
-        DataType::Array(_)
-            if !is_placeholder && let Some(lists) = of_plain_numerics(&data_type) =>
+        DataType::Array(_) | DataType::Struct(..)
+            if !is_placeholder && let Some(nested) = of_plain_numerics(&data_type) =>
         {
-            call(PROVISIONAL.name(), vec![cast(value, lists)])
+            call(PROVISIONAL.name(), vec![cast(value, nested)])
         }
         // DataFusion cannot compare a decimal whose scale is negative.
         DataType::Numeric(ExactNumberInfo::PrecisionAndScale(digits, scale @ ..0))
@@ -301,11 +313,34 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
     }
 }
 
-/// The final type of a plain `numeric`, or of arrays of it.
+/// The names of folders are read in Arrow's types.
+pub fn with_final_numerics(table: &mut CreateExternalTable) {
+    for column in &mut table.columns {
+        if !table.table_partition_cols.contains(&folded(&column.name))
+            && let Some(plain) = of_plain_numerics(&column.data_type)
+        {
+            column.data_type = plain;
+        }
+    }
+}
+
+fn plain_numeric() -> DataType {
+    DataType::Custom(vec![Ident::new(super::hooks::PLAIN_NUMERIC)].into(), vec![])
+}
+
+/// The final type of a plain `numeric`, or of arrays and structs that hold one.
 fn of_plain_numerics(written: &DataType) -> Option<DataType> {
     match written {
         DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) => {
-            Some(DataType::Custom(vec![Ident::new(super::hooks::PLAIN_NUMERIC)].into(), vec![]))
+            Some(plain_numeric())
+        }
+        DataType::Struct(own, brackets) => {
+            let mut fields = own.clone();
+            for field in &mut fields {
+                field.field_type =
+                    of_plain_numerics(&field.field_type).unwrap_or(field.field_type.clone());
+            }
+            (fields != *own).then_some(DataType::Struct(fields, *brackets))
         }
         DataType::Array(
             ArrayElemTypeDef::SquareBracket(item, _) | ArrayElemTypeDef::AngleBracket(item),

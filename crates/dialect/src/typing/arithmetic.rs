@@ -12,8 +12,8 @@ use super::implicit::Meeting;
 use super::math::of_constants;
 use super::numbers::{self, nearest_type};
 use crate::functions::{
-    ADD, DIVIDE, Decimal, MULTIPLY, NEGATE, PROVISIONAL_NUMERIC, REMAINDER, SUBTRACT, digits_of,
-    fitting_type, is_fraction, is_plain_numeric, of_decimals, time,
+    ADD, DIVIDE, Decimal, MULTIPLY, NEGATE, REMAINDER, SUBTRACT, digits_of, fitting_type,
+    is_fraction, is_plain_numeric, of_decimals, time,
 };
 
 pub fn arithmetic(
@@ -206,11 +206,7 @@ fn is_short(left: &DataType, op: Operator, right: &DataType) -> bool {
 
 /// An integer constant with the scale of `like`, which spares each row a rescaling.
 fn at_scale_of(whole: &Expr, like: &DataType) -> Option<Expr> {
-    let scale = match *like {
-        PROVISIONAL_NUMERIC => return None,
-        DataType::Decimal128(_, scale) => scale,
-        _ => return None,
-    };
+    let &DataType::Decimal128(_, scale) = like else { return None };
     let digits = Decimal::of_scalar(whole.as_literal()?)?.digits_at(scale.into()).ok()?;
     Decimal { digits, scale: scale.into() }.to_scalar().map(lit)
 }

@@ -21,8 +21,8 @@ use crate::functions::time::{
     INTERVAL_SPAN, LONGEST, SHORTEST, holds_interval,
 };
 use crate::functions::{
-    Json, KEYED, OF_KEYED, ORDER_KEY, TO_CHARACTER, WITHOUT_REPEATS, is_equal_by_key,
-    is_ordered_by_key, is_plain_numeric, of_decimals,
+    ADD, Json, KEYED, MULTIPLY, OF_KEYED, ORDER_KEY, TO_CHARACTER, TRIMMED, WITHOUT_REPEATS,
+    is_equal_by_key, is_ordered_by_key, is_plain_numeric,
 };
 
 fn has_interval(value: &Expr, schema: &DFSchema) -> bool {
@@ -209,10 +209,9 @@ fn arguments(
         _ if is_distinct
             && is_exact_aggregate(name)
             && let [value] = args
-            && is_plain_numeric(&value.get_type(schema)?)
-            && let Some(trim) = of_decimals("trim_scale", 1) =>
+            && is_plain_numeric(&value.get_type(schema)?) =>
         {
-            *value = trim.function.call(vec![std::mem::take(value)])
+            *value = TRIMMED.call(vec![std::mem::take(value)])
         }
         _ if !args.iter().any(|arg| has_interval(arg, schema)) => {}
         "percentile_cont" | "median" => return refuse(&format!("this use of {name}")),
@@ -251,6 +250,19 @@ fn call(call: &mut AggregateFunction, schema: &DFSchema) -> Result<Option<Finish
     Ok(Some(Box::new(|list| of_list.call([vec![list], options].concat()))))
 }
 
+/// `sum(DISTINCT …)` gets plain `numeric`s without their trailing zeros. This is a 0 with the most that any had.
+fn lost_zeros(call: &AggregateFunction, schema: &DFSchema) -> Option<Expr> {
+    let ("sum", true, [value]) = (call.func.name(), call.params.distinct, &call.params.args[..])
+    else {
+        return None;
+    };
+    let mut zeros = call.clone();
+    zeros.params.distinct = false;
+    zeros.params.args =
+        vec![MULTIPLY.call(vec![value.clone(), lit(ScalarValue::Decimal128(Some(0), 1, 0))])];
+    is_plain_numeric(&value.get_type(schema).ok()?).then_some(Expr::AggregateFunction(zeros))
+}
+
 /// Groups by the key, and shows the least value of each group.
 fn groups(node: Aggregate) -> Result<LogicalPlan> {
     let input = node.input.schema().clone();
@@ -263,9 +275,15 @@ fn groups(node: Aggregate) -> Result<LogicalPlan> {
         .map(|(at, it)| (at, it.clone().unalias()))
         .collect();
     let wanted = node.schema.clone();
-    let mut finishes: Vec<Option<Finish>> = vec![];
+    let (mut finishes, mut zeros): (Vec<Option<Finish>>, _) = (vec![], vec![]);
     let plan = map_exprs(LogicalPlan::Aggregate(node), |mut expr| {
         match &mut expr {
+            Expr::AggregateFunction(own) if let Some(zero) = lost_zeros(own, &input) => {
+                let name = Column::from_name(format!("__zero{}", zeros.len()));
+                zeros.push(named(zero, &name));
+                call(own, &input)?;
+                finishes.push(Some(Box::new(|sum| ADD.call(vec![sum, name.into()]))))
+            }
             Expr::AggregateFunction(own) => finishes.push(call(own, &input)?),
             key if !measured.is_empty() => equate([key], &input),
             _ => {}
@@ -277,7 +295,7 @@ fn groups(node: Aggregate) -> Result<LogicalPlan> {
     else {
         return Ok(plan);
     };
-    let (mut results, mut calls) = (columns(&wanted), node.aggr_expr.clone());
+    let (mut results, mut calls) = (columns(&wanted), [node.aggr_expr.clone(), zeros].concat());
     for (at, mut key) in measured {
         let least = Column::from_name(format!("__least{at}"));
         let is_padded = has_own_spaces(&key, &input);

@@ -2,8 +2,8 @@
 //!
 //! As in PostgreSQL, an integer gives way to a decimal, that to a `real` and that to a double.
 
-use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
+use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
     Expr, ExprSchemable, TryCast, WindowFrame, WindowFrameBound, cast, lit,
@@ -11,8 +11,9 @@ use datafusion::logical_expr::{
 
 use super::implicit::{Meeting, check_cast, is_quoted};
 use crate::functions::{
-    Decimal, MOST_DIGITS, NARROW, Number, RANGE_KEY, TO_NUMBER, TRY_NUMBER, digits_of,
-    fitting_type, is_fraction, is_number, is_plain_numeric, numeric_type, plain_numeric, to_number,
+    Decimal, MOST_DIGITS, NARROW, Number, PROVISIONAL_NUMERIC, RANGE_KEY, STATED_SCALE, TO_NUMBER,
+    TRIMMED, TRY_NUMBER, digits_of, fitting_type, is_fraction, is_number, is_plain_numeric,
+    numeric_type, plain_numeric, to_number, with_replaced,
 };
 use crate::names::type_name;
 
@@ -126,6 +127,14 @@ pub fn to_numeric(value: Expr, from: &DataType) -> Result<Expr> {
     })
 }
 
+/// A file's decimals are plain `numeric`s if they have the type that those are exported as.
+pub fn as_plain(column: &Column, field: &Field) -> Option<Expr> {
+    let own = field.data_type();
+    let plain = with_replaced(own, &PROVISIONAL_NUMERIC, &plain_numeric());
+    (plain != *own && !field.metadata().contains_key(STATED_SCALE))
+        .then(|| TRIMMED.call(vec![super::expr::convert(column.clone().into(), own, &plain)]))
+}
+
 /// Reads a quoted constant as a number of this kind, at once, as PostgreSQL's parser does.
 pub fn read(quoted: Expr, kind: &DataType) -> Result<Expr> {
     match quoted.as_literal() {
@@ -232,7 +241,7 @@ pub fn as_compared(own: &DataType, common: &DataType) -> DataType {
 pub fn try_convert(node: TryCast, schema: &DFSchema) -> Result<Expr> {
     let (from, to) = (node.expr.get_type(schema)?, node.field.data_type());
     check_cast(&from, to)?;
-    Ok(match converts(&from, to) && is_number(to) && !from.is_integer() {
+    Ok(match converts(&from, to) && (is_plain_numeric(to) || is_number(to) && !from.is_integer()) {
         true => TRY_NUMBER.call(vec![*node.expr, lit(ScalarValue::new_default(to)?)]),
         false if is_plain_numeric(&from) => super::expr::convert(*node.expr, &from, to),
         false => Expr::TryCast(node),

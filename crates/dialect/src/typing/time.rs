@@ -5,17 +5,16 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray};
-use datafusion::arrow::datatypes::{DataType, TimestampNanosecondType as Nanoseconds};
-use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::arrow::datatypes::{DataType, Field, TimestampNanosecondType as Nanoseconds};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::{ScalarFunction, WindowFunctionParams};
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, ScalarUDF, WindowFrameBound, WindowFrameUnits, cast,
+    Expr, ExprSchemable, ScalarUDF, WindowFrameBound, WindowFrameUnits, cast,
 };
 use pivotwell_calendar::{DAY, Interval, Zone, read_interval};
 use pivotwell_protocol::{Error, SqlState};
 
 use super::expr::convert;
-use crate::algebra::{named, project};
 use crate::error::raise;
 use crate::functions::time::{
     INTERVAL, INTERVAL_SPAN, Overload, PERIOD_END, TIME, TIMESTAMP, cast_time, function,
@@ -75,20 +74,11 @@ pub fn fits_in_any_zone(casts: &Expr) -> bool {
     nanos.is_some_and(|it| it.unsigned_abs() < (i64::MAX - 2 * DAY * 1_000).unsigned_abs())
 }
 
-/// A file's duration is an interval from the moment that it is read.
-pub fn read_as_intervals(scan: LogicalPlan) -> Result<LogicalPlan> {
-    let is_other = |it: &DataType| {
-        matches!(it, DataType::Duration(_) | DataType::Interval(_)) && *it != INTERVAL
-    };
-    let schema = scan.schema().clone();
-    if !schema.fields().iter().any(|field| is_other(field.data_type())) {
-        return Ok(scan);
-    }
-    let columns = schema.iter().map(|column| match is_other(column.1.data_type()) {
-        true => named(cast(column.into(), INTERVAL), &column.into()),
-        false => column.into(),
-    });
-    project(scan, columns.collect())
+/// A file's duration is an interval.
+pub fn as_interval(column: &Column, field: &Field) -> Option<Expr> {
+    let own = field.data_type();
+    let is_other = matches!(own, DataType::Duration(_) | DataType::Interval(_)) && *own != INTERVAL;
+    is_other.then(|| cast(column.clone().into(), INTERVAL))
 }
 
 /// The offset of a `RANGE` over time is an interval. DataFusion adds it in the key's own type, so a

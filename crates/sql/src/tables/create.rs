@@ -3,13 +3,14 @@
 
 use std::sync::Arc;
 
+use super::declared::Declared;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::logical_expr::{CreateExternalTable, DdlStatement, LogicalPlan};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{ColumnDef, ColumnOption};
 use itertools::Itertools;
-use pivotwell_catalog::{Statistics, TableDefinition};
-use pivotwell_dialect::{folded, padded, plan};
+use pivotwell_catalog::{Rounding, Statistics, TableDefinition};
+use pivotwell_dialect::{PROVISIONAL_NUMERIC, STATED_SCALE, folded, padded, plan};
 use pivotwell_operators::scan::Rules;
 use pivotwell_protocol::{Bytes, Error, File, Format, Result, Rows, SqlState};
 
@@ -81,14 +82,20 @@ impl Tables {
 
 /// The table's columns, each with what its values are held to as they are read.
 fn with_rules(table: &TableDefinition, written: &[ColumnDef]) -> SchemaRef {
-    let is_partition =
-        |name| matches!(&table.format, Format::Parquet { partitions } if partitions.contains(name));
+    let is_partition = |name: &String| matches!(&table.format, Format::Parquet { partitions } if partitions.contains(name));
     let fields = table.schema.fields().iter().map(|field| {
-        let rules = match written.iter().find(|it| folded(&it.name) == *field.name()) {
+        let column = written.iter().find(|it| folded(&it.name) == *field.name());
+        let mut field = Field::clone(field);
+        if column.is_some_and(|it| Declared::as_type(&it.data_type).rounding != Rounding::Never)
+            && *field.data_type() == PROVISIONAL_NUMERIC
+        {
+            field.metadata_mut().insert(STATED_SCALE.into(), String::new());
+        }
+        let rules = match column {
             Some(column) => Rules {
                 is_required: column.options.iter().any(|it| it.option == ColumnOption::NotNull),
                 length: constraints::length(&column.data_type),
-                is_padded: super::declared::Declared::as_type(&column.data_type).is_padded,
+                is_padded: Declared::as_type(&column.data_type).is_padded,
                 is_inferred_from_folders: false,
             },
             None => Rules {
@@ -98,7 +105,7 @@ fn with_rules(table: &TableDefinition, written: &[ColumnDef]) -> SchemaRef {
             },
         };
         let width = rules.length.filter(|_| rules.is_padded);
-        rules.on(&width.into_iter().fold(Field::clone(field), padded))
+        rules.on(&width.into_iter().fold(field, padded))
     });
     Arc::new(Schema::new(fields.collect_vec()))
 }

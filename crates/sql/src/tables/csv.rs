@@ -13,6 +13,7 @@ use itertools::Itertools;
 use pivotwell_catalog::{Statistics, TableDefinition};
 use pivotwell_operators::batch::is_json;
 use pivotwell_operators::csv::{Candidates, Records, for_each_field, names_in, places_in};
+use pivotwell_operators::numerics::is_plain_numeric;
 use pivotwell_operators::storage::to_error;
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{Bytes, Csv, Error, File, Format, Result, Rows, SqlState, TextPart};
@@ -128,7 +129,7 @@ fn readable(schema: &Schema) -> Result<SchemaRef> {
 
 /// Whether a text can be cast to it.
 fn has_text(data_type: &DataType) -> bool {
-    let is_plain = |it: &DataType| !it.is_nested() || is_json(it);
+    let is_plain = |it: &DataType| !it.is_nested() || is_json(it) || is_plain_numeric(it);
     is_plain(data_type) || matches!(data_type, DataType::List(item) if is_plain(item.data_type()))
 }
 

@@ -153,7 +153,7 @@ impl Declared {
             let (is_padded, is_varying) = (padded_width(field).is_some(), is_varying(field));
             Some(Self { length, is_padded, is_varying, rounding })
         });
-        // An external table has that type for a plain `numeric`.
+        // A file has that type for a plain `numeric`.
         let is_plain = *field.data_type() == PROVISIONAL_NUMERIC;
         declared.unwrap_or(if is_plain { Self::COMPUTED } else { Self::default() })
     }

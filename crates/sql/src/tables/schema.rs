@@ -206,9 +206,8 @@ fn holds(wanted: &DataType, stored: &DataType, declared: bool) -> bool {
         (DataType::Time32(_) | DataType::Time64(_), DataType::Interval(_)) => true,
         (DataType::Interval(_) | DataType::Duration(_), DataType::Time64(_)) => true,
         (from, to) if *from == pivotwell_dialect::UUID && to.is_string() => true,
-        (from, to) => {
-            from.is_string() || can_cast_types(from, &pivotwell_dialect::provisional_type(to))
-        }
+        (from, to) if pivotwell_dialect::is_plain_numeric(to) && from.is_numeric() => true,
+        (from, to) => from.is_string() || can_cast_types(from, to),
     };
     widens(&found, &wanted) || (declared && casts())
 }

@@ -23,9 +23,11 @@ use num_bigint::BigInt;
 use super::Number;
 use crate::functions::conversion::cast;
 
-/// Exports and external tables have it too, and so do the files of earlier versions. So its trailing zeros
-/// are not printed.
+/// Exports have it too, and so do the files of earlier versions. So a scan makes it a plain `numeric`, unless
+/// its column was declared so.
 pub const PROVISIONAL_NUMERIC: DataType = DataType::Decimal128(38, 20);
+/// In the metadata of such a column. The catalog notes it for stored tables.
+pub const STATED_SCALE: &str = "pivotwell:stated_scale";
 
 const NAME: &str = "__numeric";
 static FIELDS: LazyLock<Fields> =
