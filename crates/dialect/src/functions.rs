@@ -23,6 +23,7 @@ mod picture;
 mod printing;
 mod regex;
 mod sorting;
+mod stock;
 mod strings;
 mod text;
 pub mod time;
@@ -43,8 +44,8 @@ use pivotwell_protocol::{Error, SqlState};
 
 pub use self::arguments::{BYTES, TEXT, failure};
 pub use self::arrays::{
-    ANY_ITEM, CAST_ITEMS, CONCATENATION, INCLUDES, ITEM, READ_ARRAY, SLICE, array_items, item_type,
-    read_items,
+    ANY_ITEM, CAST_ITEMS, CONCATENATION, INCLUDES, ITEM, JOIN, READ_ARRAY, SLICE, array_items,
+    item_type, read_items,
 };
 pub use self::bytes::{BYTE_LENGTH, TO_BYTEA, TO_UUID, UUID, is_bytea, read_bytea};
 pub use self::casts::{
@@ -79,6 +80,7 @@ pub use self::sorting::{
     INTERPOLATE, PERCENTILE_RANK, SORT_LIST, SORT_RECORDS, WITHOUT_REPEATS, check_fraction,
     direction, directions,
 };
+pub use self::stock::{stock_roles, with_decimals};
 pub use self::strings::OVERLAY;
 pub use self::text::quote_name;
 use crate::error::raise;

@@ -303,7 +303,7 @@ pub fn extents(lists: &ListArray) -> ArrayRef {
 }
 
 /// `array_to_string`
-static JOIN: Function = LazyLock::new(|| {
+pub static JOIN: Function = LazyLock::new(|| {
     let kernel: Kernel = |args, _| {
         let mut levels = vec![as_list(&args[0])?];
         while let Some(items) = levels.last().map(ListArray::values)

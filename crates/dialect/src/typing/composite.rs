@@ -14,9 +14,10 @@ use super::implicit::is_quoted;
 use super::unify::common_type;
 use crate::algebra::balanced;
 use crate::functions::{
-    CAST_ITEMS, CONCATENATION, ITEM, JSON_SCALAR, Json, PRINT, READ_ARRAY, SORT_LIST, TEXT,
+    CAST_ITEMS, CONCATENATION, ITEM, JOIN, JSON_SCALAR, Json, PRINT, READ_ARRAY, SORT_LIST, TEXT,
     TO_JSON, TO_UUID, TRIMMED, UUID, array_items, direction, failure, holds_plain_numeric,
     is_fraction, is_number, is_plain_numeric, is_printed, is_row, item_type, plain_numeric,
+    stock_roles, with_replaced,
 };
 use crate::local_time::casts_time;
 
@@ -140,22 +141,8 @@ fn lists_and_items(function: &str) -> &'static str {
     }
 }
 
-/// The same for DataFusion's own functions, which tell items apart by their bytes.
-fn compared_by_bytes(function: &str) -> &'static str {
-    match function {
-        "array_distinct" => "L",
-        "array_except" | "array_has_all" | "array_has_any" | "array_intersect" | "array_union" => {
-            "LL"
-        }
-        "array_has" | "array_position" | "array_positions" => "Li",
-        "array_remove" | "array_remove_all" | "array_remove_n" => "Li",
-        "array_replace" | "array_replace_all" | "array_replace_n" => "Lii",
-        _ => "",
-    }
-}
-
-/// What stands for a function that would order plain `numeric`s by their texts.
-fn ordered_by_value(call: &ScalarFunction) -> Result<Option<Expr>> {
+/// What stands for one of DataFusion's functions that can neither order nor print plain `numeric`s.
+fn of_plain_numerics(call: &ScalarFunction) -> Result<Option<Expr>> {
     let is = |at: usize, words: [&str; 2]| {
         let Some(option) = call.args.get(at) else { return Ok(true) };
         match option.as_literal().and_then(ScalarValue::try_as_str).flatten() {
@@ -178,6 +165,7 @@ fn ordered_by_value(call: &ScalarFunction) -> Result<Option<Expr>> {
     };
     Ok(Some(match call.name() {
         "array_sort" => sorted(is(1, ["ASC", "DESC"])?, is(2, ["NULLS FIRST", "NULLS LAST"])?),
+        "array_to_string" => JOIN.call(call.args.clone()),
         "array_min" => ITEM.call(vec![sorted(true, false), lit(1_i64)]),
         "array_max" => ITEM.call(vec![sorted(false, false), lit(1_i64)]),
         _ => return Ok(None),
@@ -205,18 +193,30 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<E
         check_cast(&value.get_type(schema)?, &DataType::Float64)?;
         *value = json_scalar(std::mem::take(value), false);
     }
-    let is_plain = |it: &Expr| it.get_type(schema).is_ok_and(|it| holds_plain_numeric(&it));
-    let has_plain = call.name().starts_with("array_") && call.args.iter().any(is_plain);
-    if has_plain && let Some(ordered) = ordered_by_value(call)? {
-        return Ok(Some(ordered));
+    let has = |call: &ScalarFunction, test: fn(&DataType) -> bool| {
+        call.name().starts_with("array_")
+            && call.args.iter().any(|arg| arg.get_type(schema).is_ok_and(|it| test(&it)))
+    };
+    if has(call, holds_plain_numeric)
+        && let Some(own) = of_plain_numerics(call)?
+    {
+        return expr::coerce(own, schema).map(Some);
     }
     if call.func == *CONCATENATION {
         call.func = array_concat_udf();
     }
-    let by_bytes = if has_plain { compared_by_bytes(call.func.name()) } else { "" };
-    let roles = if by_bytes.is_empty() { lists_and_items(call.func.name()) } else { by_bytes };
+    let is_exact =
+        |it: &DataType| holds_plain_numeric(it) || item_type(it).unwrap_or(it).is_decimal();
+    let roles = match lists_and_items(call.name()) {
+        "" if has(call, is_exact) => stock_roles(call.name()),
+        own => own,
+    };
+    let compares_bytes = !roles.is_empty() && lists_and_items(call.name()).is_empty();
     let (mut operands, mut common) = (vec![], DataType::Null);
     for (operand, role) in call.args.iter_mut().zip(roles.chars()) {
+        if role == '-' {
+            continue;
+        }
         let own = operand.get_type(schema)?;
         let item = match role {
             _ if is_quoted(operand) || own.is_null() => Some(&DataType::Null),
@@ -240,6 +240,9 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<E
         _ if operands.iter().any(|(operand, ..)| is_quoted(operand)) => for_quoted(&common),
         _ => common,
     };
+    // Without their trailing zeros, equal plain `numeric`s have equal texts.
+    let by_text =
+        compares_bytes && holds_plain_numeric(&common) && call.func.name() != "array_resize";
     // DataFusion would take the items that lie hidden under a NULL list, and a cast drops them.
     let sees_hidden = matches!(call.func.name(), "array_append" | "array_concat" | "array_prepend");
     for (operand, own, role) in operands {
@@ -248,11 +251,21 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<E
         if sees_hidden && role == 'L' && operand.any_column_refs() {
             *operand = convert(std::mem::take(operand), &wanted, &wanted);
         }
-        if !by_bytes.is_empty() {
-            *operand = TRIMMED.call(vec![std::mem::take(operand)]);
+        if by_text {
+            let texts = with_replaced(&wanted, &plain_numeric(), &TEXT);
+            *operand = expr::convert(TRIMMED.call(vec![std::mem::take(operand)]), &wanted, &texts);
         }
     }
-    Ok(None)
+    if !by_text {
+        return Ok(None);
+    }
+    let result = expr::coerce(Expr::ScalarFunction(call.clone()), schema)?;
+    Ok(Some(match result.get_type(schema)? {
+        DataType::List(item) if !item.data_type().is_integer() => {
+            expr::convert(result, &DataType::List(item), &list_of(&common))
+        }
+        _ => result,
+    }))
 }
 
 /// A `real` and an exact number are compared as doubles.

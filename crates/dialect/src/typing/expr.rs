@@ -9,7 +9,7 @@ use datafusion::logical_expr::binary::BinaryTypeCoercer;
 use datafusion::logical_expr::expr::{Between, Case, InList, ScalarFunction, WindowFunctionParams};
 use datafusion::logical_expr::{
     AggregateUDF, Expr, ExprSchemable, Operator, WindowFrameBound, WindowFrameUnits,
-    WindowFunctionDefinition, binary_expr, cast, lit, when,
+    WindowFunctionDefinition, binary_expr, cast, lit, try_cast, when,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use pivotwell_protocol::{Error, SqlState};
@@ -23,8 +23,8 @@ use crate::aggregates::{SUM_BIGINT, SUM_REAL, of_exact_numbers};
 use crate::error::raise;
 use crate::functions::time::{INTERVAL, INTERVAL_SPAN};
 use crate::functions::{
-    COALESCE, Decimal, FIRST_PRESENT, MULTIPLY, ORDER_KEY, TO_BYTEA, TO_TEXT, holds_plain_numeric,
-    is_fraction, is_number, plain_numeric, with_replaced,
+    COALESCE, Decimal, FIRST_PRESENT, MULTIPLY, ORDER_KEY, TO_BYTEA, TO_TEXT, TRIMMED,
+    holds_plain_numeric, is_fraction, is_number, plain_numeric, with_replaced,
 };
 use crate::local_time::casts_time;
 
@@ -333,6 +333,7 @@ pub fn compare(
         true => ORDER_KEY.call(vec![value]),
         // One of them is a duration from inside a list or a struct.
         false if wanted.0 == INTERVAL => INTERVAL_SPAN.call(vec![value]),
+        false if holds_plain_numeric(&wanted.0) => TRIMMED.call(vec![value]),
         false => value,
     };
     Ok((key(convert(left, &types[0], &wanted.0)), key(convert(right, &types[1], &wanted.1))))
@@ -496,6 +497,14 @@ fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
             unify(call.args.iter_mut().collect(), schema, Meeting::Choice(&construct))?;
         }
         "generate_series" => return numbers::series(call, schema),
+        name @ ("cast_to_type" | "try_cast_to_type")
+            if let [value, like] = &call.args[..]
+                && let (from, to) = (value.get_type(schema)?, like.get_type(schema)?)
+                && (holds_plain_numeric(&from) || holds_plain_numeric(&to)) =>
+        {
+            let cast = if name == "cast_to_type" { cast } else { try_cast };
+            return typed(cast(value.clone(), to), schema);
+        }
         // DataFusion takes a negative length for a huge one.
         "lpad" | "rpad"
             if call.args.len() > 1 && call.args[1].get_type(schema)?.is_signed_integer() =>

@@ -22,7 +22,7 @@ use crate::functions::time::{
 };
 use crate::functions::{
     ADD, Json, KEYED, MULTIPLY, OF_KEYED, ORDER_KEY, TO_CHARACTER, TRIMMED, WITHOUT_REPEATS,
-    is_equal_by_key, is_ordered_by_key, is_plain_numeric,
+    holds_plain_numeric, is_equal_by_key, is_ordered_by_key, is_plain_numeric,
 };
 
 fn has_interval(value: &Expr, schema: &DFSchema) -> bool {
@@ -39,6 +39,11 @@ fn is_float(value: &Expr, schema: &DFSchema) -> bool {
 
 fn is_json(value: &Expr, schema: &DFSchema) -> bool {
     value.get_type(schema).is_ok_and(|data_type| Json::of(&data_type).is_some())
+}
+
+/// Whether it is a map of plain `numeric`s, or holds one. It has no key, so it is compared without their zeros.
+fn is_numeric_map(value: &Expr, schema: &DFSchema) -> bool {
+    value.get_type(schema).is_ok_and(|it| holds_plain_numeric(&it) && !is_ordered_by_key(&it))
 }
 
 /// Whether two values that are equal can have different bytes.
@@ -60,6 +65,7 @@ pub fn key_of(value: Expr, schema: &DFSchema) -> Expr {
     match value {
         _ if is_composite(&value, schema) => ORDER_KEY.call(vec![value]),
         _ if has_interval(&value, schema) => INTERVAL_SPAN.call(vec![value]),
+        _ if is_numeric_map(&value, schema) => TRIMMED.call(vec![value]),
         _ => trimmed(value, schema),
     }
 }
@@ -70,7 +76,8 @@ fn measure<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema
 
 /// The same, where only equality counts.
 fn equate<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) {
-    measure(values.into_iter().filter(|value| has_spellings(value, schema)), schema);
+    let needs_key = |it: &&mut Expr| has_spellings(it, schema) || is_numeric_map(it, schema);
+    measure(values.into_iter().filter(needs_key), schema);
 }
 
 /// Makes a value one that Arrow orders rightly, and returns what turns it back.
@@ -207,9 +214,9 @@ fn arguments(
         }
         // Only the values count, and no zeros tell them apart.
         _ if is_distinct
-            && is_exact_aggregate(name)
             && let [value] = args
-            && is_plain_numeric(&value.get_type(schema)?) =>
+            && (is_exact_aggregate(name) && is_plain_numeric(&value.get_type(schema)?)
+                || is_numeric_map(value, schema)) =>
         {
             *value = TRIMMED.call(vec![std::mem::take(value)])
         }
@@ -285,7 +292,7 @@ fn groups(node: Aggregate) -> Result<LogicalPlan> {
                 finishes.push(Some(Box::new(|sum| ADD.call(vec![sum, name.into()]))))
             }
             Expr::AggregateFunction(own) => finishes.push(call(own, &input)?),
-            key if !measured.is_empty() => equate([key], &input),
+            key if !measured.is_empty() || is_numeric_map(key, &input) => equate([key], &input),
             _ => {}
         }
         Ok(expr)

@@ -1,0 +1,126 @@
+//! DataFusion's functions that refuse decimals where SQL has them.
+//!
+//! Its planner finds no type for a list of decimals and an item of another scale, nor for a series of
+//! decimals. Typing does, so these need only pass as a plan is written.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::common::Result;
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
+use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+};
+
+use super::{PROVISIONAL_NUMERIC, item_type};
+
+const SERIES: &str = "generate_series";
+
+/// Which arguments are lists (`L`) and items (`i`) of one item type.
+pub fn stock_roles(function: &str) -> &'static str {
+    match function {
+        "array_distinct" => "L",
+        "array_except" | "array_has_all" | "array_has_any" | "array_intersect" | "array_union" => {
+            "LL"
+        }
+        "array_append" | "array_has" | "array_position" | "array_positions" => "Li",
+        "array_remove" | "array_remove_all" | "array_remove_n" => "Li",
+        "array_prepend" => "iL",
+        "array_replace" | "array_replace_all" | "array_replace_n" => "Lii",
+        "array_resize" => "L-i",
+        _ => "",
+    }
+}
+
+pub fn with_decimals(stock: &Arc<ScalarUDF>) -> Arc<ScalarUDF> {
+    if stock_roles(stock.name()).len() < 2 && stock.name() != SERIES {
+        return stock.clone();
+    }
+    let signature = Signature::user_defined(stock.signature().volatility);
+    Arc::new(ScalarUDF::new_from_impl(WithDecimals { stock: stock.clone(), signature }))
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct WithDecimals {
+    stock: Arc<ScalarUDF>,
+    signature: Signature,
+}
+
+impl WithDecimals {
+    fn is_decimal_series(&self, bounds: &[DataType]) -> bool {
+        self.name() == SERIES && bounds.iter().any(DataType::is_decimal)
+    }
+
+    /// With one type for all items, if they are numbers and some are decimals.
+    fn alike(&self, types: &[DataType]) -> Option<Vec<DataType>> {
+        let roles = || stock_roles(self.name()).chars().chain(std::iter::repeat('-'));
+        let items = types.iter().zip(roles()).filter(|(own, role)| *role != '-' && !own.is_null());
+        let items: Vec<_> = items.map(|(own, _)| item_type(own).unwrap_or(own)).collect();
+        let are_numbers = items.iter().all(|it| it.is_numeric() || it.is_string() || it.is_null());
+        (are_numbers && items.iter().any(|it| it.is_decimal())).then_some(())?;
+        let common = match items.iter().find(|it| it.is_floating()) {
+            Some(_) => DataType::Float64,
+            None => PROVISIONAL_NUMERIC,
+        };
+        let with_common = |(own, role): (&DataType, char)| match (role, item_type(own)) {
+            ('-', _) => own.clone(),
+            ('i', None) => common.clone(),
+            _ => DataType::new_list(common.clone(), true),
+        };
+        Some(types.iter().zip(roles()).map(with_common).collect())
+    }
+
+    fn as_stock(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        let fields: Vec<_> =
+            types.iter().map(|it| Field::new("", it.clone(), true).into()).collect();
+        let fields = fields_with_udf(&fields, self.stock.as_ref())?;
+        Ok(fields.iter().map(|field| field.data_type().clone()).collect())
+    }
+}
+
+impl ScalarUDFImpl for WithDecimals {
+    fn name(&self) -> &str {
+        self.stock.name()
+    }
+
+    fn aliases(&self) -> &[String] {
+        self.stock.aliases()
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        if self.is_decimal_series(types) {
+            return Ok(types.to_vec());
+        }
+        self.as_stock(types).or_else(|refusal| self.as_stock(&self.alike(types).ok_or(refusal)?))
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        self.stock.return_type(types)
+    }
+
+    fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        let types: Vec<_> = call.arg_fields.iter().map(|it| it.data_type().clone()).collect();
+        if self.is_decimal_series(&types) {
+            let list = DataType::new_list(PROVISIONAL_NUMERIC, true);
+            return Ok(Field::new(SERIES, list, true).into());
+        }
+        self.stock.return_field_from_args(call)
+    }
+
+    fn is_strict(&self) -> bool {
+        self.stock.inner().is_strict()
+    }
+
+    fn simplify(&self, args: Vec<Expr>, context: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        self.stock.simplify(args, context)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        self.stock.invoke_with_args(call)
+    }
+}
