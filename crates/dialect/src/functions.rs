@@ -62,9 +62,9 @@ pub use self::json::{JSON_SCALAR, Json, TO_JSON};
 pub use self::kinds::{ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, BYTE_NUMBER, ITEMS, Kind, OF_KIND};
 pub use self::math::{of_decimals, of_double, rounded_type};
 pub use self::number::{
-    Number, Numbers, PROVISIONAL_NUMERIC, RANGE_KEY, STATED_SCALE, holds_plain_numeric,
-    is_fraction, is_number, is_plain_numeric, moved_range_keys, plain_numeric, plain_numerics,
-    provisional_type, with_replaced,
+    NUMERIC_SERIES, Number, Numbers, PROVISIONAL_NUMERIC, RANGE_KEY, STATED_SCALE,
+    holds_plain_numeric, is_fraction, is_number, is_plain_numeric, moved_range_keys, plain_numeric,
+    plain_numerics, provisional_type, steps_of_series, with_replaced,
 };
 pub use self::numeric::{
     ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, REMAINDER, SUBTRACT, lost_float,
@@ -100,7 +100,8 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         .chain(regex::ALL)
         .chain(strings::ALL)
         .chain([&COALESCE, &UNTYPED, &TO_CHARACTER]);
-    let all = all.chain([&PROVISIONAL, &LISTS, &WITH_SPACES, &TO_VARYING, &RANGE_KEY]);
+    let all =
+        all.chain([&PROVISIONAL, &LISTS, &WITH_SPACES, &TO_VARYING, &RANGE_KEY, &NUMERIC_SERIES]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())
         .chain(clock::all())

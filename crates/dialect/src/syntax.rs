@@ -25,7 +25,7 @@ pub use self::exprs::call;
 pub use self::hooks::Hooks;
 pub use self::macros::macro_names;
 pub use self::select_list::yields_rows;
-pub use self::tables::{SeriesColumn, all_of, integer_series, list_name};
+pub use self::tables::{SeriesColumn, all_of, list_name, typed_series};
 pub use self::with_names::{
     as_written, name_with_queries, name_with_queries_in, name_with_queries_within,
 };

@@ -46,7 +46,7 @@ pub use self::unify::common_type;
 use crate::algebra::{
     any_node, columns, contains, map_exprs, map_inputs, named, project, refresh, take,
 };
-use crate::functions::{NAMED_CAST, OF_KIND, PROVISIONAL, UNTYPED, failure};
+use crate::functions::{NAMED_CAST, Number, OF_KIND, PROVISIONAL, TO_NUMERIC, UNTYPED, failure};
 use crate::local_time::{is_instant, read_instants};
 use crate::simplify::Simplifier;
 use crate::subquery::{is_outer, is_subquery, may_be_lateral};
@@ -72,6 +72,16 @@ pub fn type_of_constant(constant: Expr) -> Result<DataType> {
         Arc::new(DFSchema::empty()),
     );
     Typing::new(&simplifier).expr(constant, &schema)?.get_type(&schema)
+}
+
+/// Its value as a `numeric`, if that can be told before the statement runs.
+pub fn number_of_constant(constant: Expr) -> Option<Number> {
+    let (simplifier, schema) = (
+        Simplifier::new(Arc::default(), pivotwell_calendar::Zone::UTC, Default::default()),
+        Arc::new(DFSchema::empty()),
+    );
+    let typed = Typing::new(&simplifier).expr(TO_NUMERIC.call(vec![constant]), &schema).ok()?;
+    Number::of_scalar(simplifier.expr(typed, &schema).ok()?.as_literal()?)
 }
 
 /// The type that a column of a plan as written will have. Its outer references mean the `enclosing`

@@ -20,7 +20,7 @@ use crate::algebra::{columns, extend, join, named, one_row, project};
 use crate::error::raise;
 use crate::functions::{COALESCE, PROVISIONAL, failure, holds_plain_numeric, is_number};
 use crate::names::{folded, numbered, type_name, unnumbered};
-use crate::syntax::{call, integer_series, list_name};
+use crate::syntax::{call, list_name, typed_series};
 use crate::typing::{common_type, final_type};
 
 /// Rows, and the names that they bring into scope.
@@ -284,7 +284,7 @@ impl Binder<'_> {
                 return crate::sampling::plan(table, sample, self.context);
             }
         }
-        integer_series(&table, self.context)?.map_or_else(|| self.context.plan(table), Ok)
+        typed_series(&table, self.context)?.map_or_else(|| self.context.plan(table), Ok)
     }
 
     pub(super) fn called(&mut self, name: TableReference, plan: LogicalPlan) -> Result<Relation> {

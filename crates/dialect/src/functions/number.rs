@@ -6,6 +6,7 @@
 mod column;
 mod powers;
 mod range;
+mod series;
 mod wide;
 
 use std::borrow::Cow;
@@ -23,6 +24,7 @@ pub use self::column::{
 };
 pub use self::powers::{exp, ln, log, power, sqrt};
 pub use self::range::{RANGE_KEY, moved_range_keys};
+pub use self::series::{NUMERIC_SERIES, steps_of_series};
 use super::decimal::{Computed, Decimal, Fault, MOST_DIGITS, Rounding};
 
 /// PostgreSQL's limits.

@@ -2,10 +2,10 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::arrow::datatypes::DataType::{Int32, Int64};
-use datafusion::common::{Column, DFSchema};
+use datafusion::arrow::datatypes::DataType::{self, Int32, Int64};
+use datafusion::common::{Column, DFSchema, Result, UnnestOptions};
 use datafusion::logical_expr::planner::RelationPlannerContext;
-use datafusion::logical_expr::{self, LogicalPlan, LogicalPlanBuilder, try_cast};
+use datafusion::logical_expr::{self, LogicalPlan, LogicalPlanBuilder, lit, try_cast, when};
 use datafusion::sql::sqlparser::ast::{
     self, Expr, FunctionArg, Ident, Interval, ObjectName, Query, SetExpr, TableAlias,
     TableAliasColumnDef, TableFactor, TableFunctionArgs, Value, Visit, visit_expressions,
@@ -16,11 +16,11 @@ use pivotwell_protocol::Error;
 
 use super::exprs::{call, reads_column, unnamed};
 use super::macros::quoted;
-use crate::algebra::{named, project};
-use crate::functions::ITEMS;
+use crate::algebra::{named, one_row, project};
+use crate::functions::{ITEMS, Number, is_fraction, plain_numeric, steps_of_series, written_cast};
 use crate::names::folded;
 use crate::parse::take;
-use crate::typing::{is_integer_series, type_of_constant};
+use crate::typing::{is_integer_series, number_of_constant, type_of_constant};
 
 const SERIES: &str = "generate_series";
 
@@ -142,11 +142,11 @@ fn is_quoted_interval(step: &Expr) -> bool {
     quoted(step).is_some_and(|text| text.trim().parse::<f64>().is_err())
 }
 
-/// A series between `integer`s is of `integer`s. DataFusion's is always of `bigint`s.
-pub fn integer_series(
+/// A series between `integer`s or `numeric`s is of those. DataFusion's is always of `bigint`s.
+pub fn typed_series(
     table: &TableFactor,
     context: &mut dyn RelationPlannerContext,
-) -> datafusion::common::Result<Option<LogicalPlan>> {
+) -> Result<Option<LogicalPlan>> {
     let (TableFactor::Table { name, args: Some(TableFunctionArgs { args, .. }), .. }
     | TableFactor::Function { name, args, .. }) = table
     else {
@@ -160,18 +160,40 @@ pub fn integer_series(
         let Some(bound) = unnamed(&mut arg) else { return Ok(None) };
         let bound = context.sql_to_expr(take(bound), &DFSchema::empty())?;
         let Ok(data_type) = type_of_constant(bound.clone()) else { return Ok(None) };
-        bounds.push(logical_expr::cast(bound, Int64));
+        bounds.push(bound);
         types.push(data_type);
     }
-    if !is_integer_series(&types) {
+    let counted = |bounds, value: &dyn Fn(logical_expr::Expr) -> Result<logical_expr::Expr>| {
+        let source = context.context_provider().get_table_function_source(SERIES, bounds)?;
+        let series = LogicalPlanBuilder::scan(format!("{SERIES}()"), source, None)?.build()?;
+        let column = Column::from(series.schema().qualified_field(0));
+        project(series, vec![named(value(column.clone().into())?, &column)]).map(Some)
+    };
+    if is_integer_series(&types) {
+        let bounds = bounds.into_iter().map(|bound| logical_expr::cast(bound, Int64));
+        // Every value fits, and a plain cast would be planned around as one that can fail.
+        return counted(bounds.collect(), &|count| Ok(try_cast(count, Int32)));
+    }
+    if !types.iter().any(is_fraction) || types.iter().any(DataType::is_floating) {
         return Ok(None);
     }
-    let source = context.context_provider().get_table_function_source(SERIES, bounds)?;
-    let series = LogicalPlanBuilder::scan(format!("{SERIES}()"), source, None)?.build()?;
-    // Every value fits, and a plain cast would be planned around as one that can fail.
-    let column = Column::from(series.schema().qualified_field(0));
-    let value = named(try_cast(column.clone().into(), Int32), &column);
-    project(series, vec![value]).map(Some)
+    bounds.extend((bounds.len() == 2).then(|| lit(1_i64)));
+    let Ok(bounds) = <[_; 3]>::try_from(bounds) else { return Ok(None) };
+    let [Some(start), Some(stop), Some(step)] = bounds.clone().map(number_of_constant) else {
+        // One of them is NULL, fails or varies, which only their list can tell.
+        let function = context.context_provider().get_function_meta(SERIES);
+        let Some(list) = function.map(|it| it.call(bounds.into())) else { return Ok(None) };
+        let lists = LogicalPlanBuilder::from(project(one_row(), vec![list.alias("value")])?);
+        let options = UnnestOptions::new().with_preserve_nulls(false);
+        return lists.unnest_column_with_options("value", options)?.build().map(Some);
+    };
+    let steps = steps_of_series([start.clone(), stop, step.clone()])?;
+    let exact = |number: &Number| written_cast(lit(number.to_string()), plain_numeric());
+    // The first item has the scale of the start.
+    counted(vec![lit(0_i64), lit(steps), lit(1_i64)], &|count| {
+        when(count.clone().eq(lit(0_i64)), exact(&start))
+            .otherwise(exact(&start) + count * exact(&step))
+    })
 }
 
 /// A quoted step is an interval, unless it is a number.

@@ -3,17 +3,17 @@
 //! As in PostgreSQL, an integer gives way to a decimal, that to a `real` and that to a double.
 
 use datafusion::arrow::datatypes::{DataType, Field};
-use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
     Expr, ExprSchemable, TryCast, WindowFrame, WindowFrameBound, cast, lit,
 };
 
-use super::implicit::{Meeting, check_cast, is_quoted};
+use super::implicit::{Meeting, Taker, check_cast, check_conversion, is_quoted};
 use crate::functions::{
-    Decimal, MOST_DIGITS, NARROW, Number, PROVISIONAL_NUMERIC, RANGE_KEY, STATED_SCALE, TO_NUMBER,
-    TRIMMED, TRY_NUMBER, digits_of, fitting_type, is_fraction, is_number, is_plain_numeric,
-    numeric_type, plain_numeric, to_number, with_replaced,
+    Decimal, MOST_DIGITS, NARROW, NUMERIC_SERIES, Number, PROVISIONAL_NUMERIC, RANGE_KEY,
+    STATED_SCALE, TO_NUMBER, TRIMMED, TRY_NUMBER, digits_of, fitting_type, is_fraction, is_number,
+    is_plain_numeric, numeric_type, plain_numeric, to_number, with_replaced,
 };
 use crate::names::type_name;
 
@@ -257,6 +257,22 @@ pub fn is_integer_series(bounds: &[DataType]) -> bool {
 /// `generate_series` as a list. DataFusion's is always of `bigint`s.
 pub fn series(call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
     let bounds = call.args.iter().map(|arg| arg.get_type(schema)).collect::<Result<Vec<_>>>()?;
+    if bounds.iter().any(is_fraction) {
+        let taker = Taker::Function(call.name().into());
+        let mut exact = vec![];
+        for (bound, own) in call.args.into_iter().zip(&bounds) {
+            if !is_quoted(&bound) {
+                check_conversion(&taker, own, &plain_numeric())?;
+            }
+            exact.push(to_numeric(bound, own)?);
+        }
+        match exact.len() {
+            2 => exact.push(lit(1_i64)),
+            3 => {}
+            _ => return plan_err!("no function matches the arguments of generate_series"),
+        }
+        return Ok(NUMERIC_SERIES.call(exact));
+    }
     let list = super::expr::coerce(Expr::ScalarFunction(call), schema)?;
     let from = list.get_type(schema)?;
     Ok(match is_integer_series(&bounds) {
