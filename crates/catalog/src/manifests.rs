@@ -99,6 +99,8 @@ pub enum Rounding {
     Never,
     /// To a declared scale that its type does not show.
     To(i8),
+    /// It is a plain `numeric`, since no decimal has the precision and the scale that were declared.
+    Within { precision: i16, scale: i16 },
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -54,7 +54,7 @@ pub use self::casts::{
 };
 pub use self::clock::{STATEMENT_TIMESTAMP, instant};
 pub use self::coalesce::COALESCE;
-pub use self::constraints::{CHECK_UNIQUE, FIT_LENGTH, FIT_SCALE};
+pub use self::constraints::{CHECK_UNIQUE, FIT_DIGITS, FIT_LENGTH, FIT_SCALE};
 pub use self::conversion::{TO_TEXT, float_text, prints_differently};
 pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS};
 pub use self::deferred::{Attempt, CHECKED};

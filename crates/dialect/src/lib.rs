@@ -50,9 +50,9 @@ pub use deferral::defer_errors;
 pub use empty::assume_empty;
 pub use error::{raise, to_error};
 pub use functions::{
-    Attempt, CHECK_UNIQUE, CHECKED, FIT_LENGTH, FIT_SCALE, Json, Kind, PROVISIONAL_NUMERIC,
-    STATED_SCALE, TO_CHARACTER, TO_VARYING, UUID, array_items, as_cast, float_text,
-    holds_plain_numeric, is_internal, is_number, is_plain_numeric, is_row, is_varying,
+    Attempt, CHECK_UNIQUE, CHECKED, FIT_DIGITS, FIT_LENGTH, FIT_SCALE, Json, Kind, PROVISIONAL,
+    PROVISIONAL_NUMERIC, STATED_SCALE, TO_CHARACTER, TO_VARYING, UUID, array_items, as_cast,
+    float_text, holds_plain_numeric, is_internal, is_number, is_plain_numeric, is_row, is_varying,
     moved_range_keys, operator_of, padded, padded_width, plain_numeric, print, provisional_type,
     quote_name, read_bytea, varying, written_cast,
 };
@@ -67,7 +67,7 @@ pub use parse::{parse, tokenize, tokens_until_error};
 pub use plan::plan;
 pub use sampling::split_sample;
 pub use session::{CATALOG, SCHEMA, session_state};
-pub use syntax::{call, macro_names, name_with_queries_in, yields_rows};
+pub use syntax::{beyond_decimals, call, macro_names, name_with_queries_in, yields_rows};
 pub use typing::{ParameterTypes, field_has_spellings, input_schema, with_own_spaces, with_spaces};
 pub use views::{
     Definition, Relations, SealedViews, StoredView, UsedViews, relations_of_view, table_name,

@@ -21,7 +21,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
-pub use self::exprs::call;
+pub use self::exprs::{beyond_decimals, call};
 pub use self::hooks::Hooks;
 pub use self::macros::macro_names;
 pub use self::select_list::yields_rows;

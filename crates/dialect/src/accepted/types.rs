@@ -69,7 +69,8 @@ pub fn data_type(written: &DataType, lengths: Lengths) -> Result<()> {
         }
         // Only a cast of one value rounds to tens.
         T::Numeric(ExactNumberInfo::PrecisionAndScale(_, ..0))
-        | T::Decimal(ExactNumberInfo::PrecisionAndScale(_, ..0)) => lengths != Lengths::Nowhere,
+        | T::Decimal(ExactNumberInfo::PrecisionAndScale(_, ..0))
+        | T::Dec(ExactNumberInfo::PrecisionAndScale(_, ..0)) => lengths != Lengths::Nowhere,
         T::Numeric(_)
         | T::Decimal(_)
         | T::Dec(_)

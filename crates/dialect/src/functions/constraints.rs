@@ -8,13 +8,15 @@ use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::common::{Result, plan_err};
 use pivotwell_protocol::{Error, SqlState};
 
+use super::decimal::{Fault, Rounding};
+use super::numeric::numbers;
 use super::{
     Definition, Function, Numbers, TEXT, cast_like, define, failure, is_plain_numeric,
     plain_numeric, print, to_number,
 };
 use crate::error::raise;
 
-pub const ALL: [&Function; 3] = [&FIT_LENGTH, &FIT_SCALE, &CHECK_UNIQUE];
+pub const ALL: [&Function; 4] = [&FIT_DIGITS, &FIT_LENGTH, &FIT_SCALE, &CHECK_UNIQUE];
 
 /// `__fit_length(text, characters)` is the text. Only spaces may be cut off to make it fit.
 pub static FIT_LENGTH: Function = LazyLock::new(|| {
@@ -34,6 +36,25 @@ pub static FIT_LENGTH: Function = LazyLock::new(|| {
                 Err(failure(SqlState::STRING_DATA_RIGHT_TRUNCATION, message))
             });
             Ok(Arc::new(fitted.collect::<Result<StringViewArray>>()?))
+        },
+    )
+});
+
+/// `__fit_digits(number, precision, scale)` is the cast to a `numeric(p, s)` that is no decimal of Arrow's.
+pub static FIT_DIGITS: Function = LazyLock::new(|| {
+    define(
+        "__fit_digits",
+        |types| Some(vec![types.first()?.clone(), DataType::Int64, DataType::Int64]),
+        |_| Ok(plain_numeric()),
+        |args, to| {
+            let exact = [to_number(&args[0], to)?, args[1].clone(), args[2].clone()];
+            numbers(&exact, to, |[value, precision, scale]| {
+                let [precision, scale] =
+                    [precision, scale].map(|it| i32::try_from(it.digits).unwrap_or(0));
+                let value = value.rounded(scale, Rounding::HalfAwayFromZero);
+                let fits = value.is_zero() || value.length() - value.scale <= precision - scale;
+                if fits { Ok(value) } else { Err(Fault::Overflow) }
+            })
         },
     )
 });

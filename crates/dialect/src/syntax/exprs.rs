@@ -11,11 +11,12 @@ use datafusion::sql::sqlparser::ast::{
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
+use super::hooks::{is_decimal, precision_and_scale};
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
 use crate::functions::{
-    INTERPOLATE, Kind, LISTS, NAMED_CAST, OF_KIND, PERCENTILE_RANK, PROVISIONAL, SORT_LIST,
-    TO_CHARACTER, TO_NUMERIC, TO_VARYING, UNTYPED,
+    FIT_DIGITS, INTERPOLATE, Kind, LISTS, NAMED_CAST, OF_KIND, PERCENTILE_RANK, PROVISIONAL,
+    SORT_LIST, TO_CHARACTER, TO_NUMERIC, TO_VARYING, UNTYPED,
 };
 use crate::names::folded;
 use crate::parse::take;
@@ -86,7 +87,9 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
             kind,
             expr,
             data_type:
-                DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None),
+                DataType::Numeric(ExactNumberInfo::None)
+                | DataType::Decimal(ExactNumberInfo::None)
+                | DataType::Dec(ExactNumberInfo::None),
             format,
             array,
         } => {
@@ -97,6 +100,7 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
             data_type:
                 data_type @ (DataType::Numeric(_)
                 | DataType::Decimal(_)
+                | DataType::Dec(_)
                 | DataType::Time(Some(_), _)
                 | DataType::Char(Some(_))
                 | DataType::Character(Some(_))
@@ -258,7 +262,9 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
     let is_placeholder =
         matches!(&value, Expr::Value(constant) if matches!(constant.value, Value::Placeholder(_)));
     match data_type {
-        DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None)
+        DataType::Numeric(ExactNumberInfo::None)
+        | DataType::Decimal(ExactNumberInfo::None)
+        | DataType::Dec(ExactNumberInfo::None)
             if !is_placeholder =>
         {
             call(TO_NUMERIC.name(), vec![value])
@@ -268,9 +274,16 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
         {
             call(PROVISIONAL.name(), vec![cast(value, nested)])
         }
+        _ if let Some((precision, scale)) = beyond_decimals(&data_type) => {
+            let [precision, scale] =
+                [precision, scale].map(|it| Expr::value(Value::Number(it.to_string(), false)));
+            let exact = call(TO_NUMERIC.name(), vec![value]);
+            call(PROVISIONAL.name(), vec![call(FIT_DIGITS.name(), vec![exact, precision, scale])])
+        }
         // DataFusion cannot compare a decimal whose scale is negative.
         DataType::Numeric(ExactNumberInfo::PrecisionAndScale(digits, scale @ ..0))
-        | DataType::Decimal(ExactNumberInfo::PrecisionAndScale(digits, scale @ ..0)) => {
+        | DataType::Decimal(ExactNumberInfo::PrecisionAndScale(digits, scale @ ..0))
+        | DataType::Dec(ExactNumberInfo::PrecisionAndScale(digits, scale @ ..0)) => {
             let places = Expr::value(Value::Number(scale.to_string(), false));
             let rounded = call("round", vec![call(TO_NUMERIC.name(), vec![value]), places]);
             let digits = digits.saturating_add(scale.unsigned_abs());
@@ -313,6 +326,20 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
     }
 }
 
+/// The precision and the scale of a `numeric(p, s)` that PostgreSQL has and Arrow lacks.
+pub fn beyond_decimals(written: &DataType) -> Option<(i16, i16)> {
+    let (DataType::Numeric(digits) | DataType::Decimal(digits) | DataType::Dec(digits)) = written
+    else {
+        return None;
+    };
+    let (precision @ 1..=1000, scale @ -1000..=1000) = precision_and_scale(digits)? else {
+        return None;
+    };
+    // A negative scale is held as so many more digits.
+    let is_held = is_decimal(precision + scale.min(0).unsigned_abs(), scale.max(0));
+    (!is_held).then_some((precision as i16, scale as i16))
+}
+
 /// The names of folders are read in Arrow's types.
 pub fn with_final_numerics(table: &mut CreateExternalTable) {
     for column in &mut table.columns {
@@ -331,9 +358,9 @@ fn plain_numeric() -> DataType {
 /// The final type of a plain `numeric`, or of arrays and structs that hold one.
 fn of_plain_numerics(written: &DataType) -> Option<DataType> {
     match written {
-        DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) => {
-            Some(plain_numeric())
-        }
+        DataType::Numeric(ExactNumberInfo::None)
+        | DataType::Decimal(ExactNumberInfo::None)
+        | DataType::Dec(ExactNumberInfo::None) => Some(plain_numeric()),
         DataType::Struct(own, brackets) => {
             let mut fields = own.clone();
             for field in &mut fields {

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
-use datafusion::common::{DFSchema, Result};
+use datafusion::arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Field, FieldRef, TimeUnit};
+use datafusion::common::{DFSchema, Result, not_impl_err};
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannedRelation, PlannerResult, RawBinaryExpr, RawFieldAccessExpr,
     RelationPlanner, RelationPlannerContext, RelationPlanning, TypePlanner,
@@ -23,6 +23,19 @@ use crate::names::folded;
 /// The name of the final type of a plain `numeric`.
 pub const PLAIN_NUMERIC: &str = "__numeric";
 
+pub fn precision_and_scale(digits: &ExactNumberInfo) -> Option<(u64, i64)> {
+    match *digits {
+        ExactNumberInfo::None => None,
+        ExactNumberInfo::Precision(precision) => Some((precision, 0)),
+        ExactNumberInfo::PrecisionAndScale(precision, scale) => Some((precision, scale)),
+    }
+}
+
+/// Whether Arrow has such a type. Any other is a plain `numeric`, whose values are made to fit.
+pub fn is_decimal(precision: u64, scale: i64) -> bool {
+    (1..=DECIMAL256_MAX_PRECISION.into()).contains(&precision) && scale.unsigned_abs() <= precision
+}
+
 #[derive(Debug)]
 pub struct Hooks;
 
@@ -32,8 +45,21 @@ impl TypePlanner for Hooks {
         let data_type = match written {
             Sql::Float(ExactNumberInfo::Precision(..=24)) => DataType::Float32,
             Sql::Float(_) => DataType::Float64,
-            Sql::Numeric(ExactNumberInfo::None) | Sql::Decimal(ExactNumberInfo::None) => {
-                PROVISIONAL_NUMERIC
+            Sql::Numeric(digits) | Sql::Decimal(digits) | Sql::Dec(digits) => {
+                match precision_and_scale(digits) {
+                    None => PROVISIONAL_NUMERIC,
+                    Some((precision @ 1..=38, scale)) if is_decimal(precision, scale) => {
+                        DataType::Decimal128(precision as u8, scale as i8)
+                    }
+                    Some((precision, scale)) if is_decimal(precision, scale) => {
+                        DataType::Decimal256(precision as u8, scale as i8)
+                    }
+                    Some((precision, scale)) => {
+                        return not_impl_err!(
+                            "numeric({precision}, {scale}) is not supported here"
+                        );
+                    }
+                }
             }
             Sql::CharacterVarying(_) | Sql::Character(_) => DataType::Utf8View,
             Sql::JSON => Json::Text.data_type(),

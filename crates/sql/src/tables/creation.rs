@@ -102,7 +102,9 @@ impl Creation {
                 computed if declared.rounding == Rounding::Never => {
                     (with_plain_numerics(&computed), Rounding::ByType)
                 }
-                stated if stated.is_decimal() => (stated, declared.rounding),
+                stated if stated.is_decimal() || stated == plain_numeric() => {
+                    (stated, declared.rounding)
+                }
                 other => (other, Rounding::ByType),
             };
             let mut stored = declared.mark(Field::new(&name, stored, true));

@@ -11,8 +11,8 @@ use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
 use itertools::Itertools;
 use pivotwell_catalog::{Layout, Rounding};
 use pivotwell_dialect::{
-    PROVISIONAL_NUMERIC, SCHEMA, TO_CHARACTER, TO_VARYING, is_varying, padded, padded_width,
-    varying,
+    FIT_DIGITS, PROVISIONAL, PROVISIONAL_NUMERIC, SCHEMA, TO_CHARACTER, TO_VARYING,
+    beyond_decimals, is_varying, padded, padded_width, varying,
 };
 
 use super::constraints;
@@ -35,14 +35,20 @@ impl Declared {
 
     pub fn as_type(written: &ast::DataType) -> Self {
         use ast::DataType::{
-            Char, CharVarying, Character, CharacterVarying, Decimal, Numeric, Varchar,
+            Char, CharVarying, Character, CharacterVarying, Dec, Decimal, Numeric, Varchar,
         };
         let rounding = match written {
+            _ if let Some((precision, scale)) = beyond_decimals(written) => {
+                Rounding::Within { precision, scale }
+            }
             Numeric(ExactNumberInfo::PrecisionAndScale(digits, scale))
-            | Decimal(ExactNumberInfo::PrecisionAndScale(digits, scale)) => {
+            | Decimal(ExactNumberInfo::PrecisionAndScale(digits, scale))
+            | Dec(ExactNumberInfo::PrecisionAndScale(digits, scale)) => {
                 rounding(DataType::Decimal128(*digits as u8, *scale as i8))
             }
-            Numeric(ExactNumberInfo::None) | Decimal(ExactNumberInfo::None) => Rounding::Never,
+            Numeric(ExactNumberInfo::None)
+            | Decimal(ExactNumberInfo::None)
+            | Dec(ExactNumberInfo::None) => Rounding::Never,
             _ => Rounding::ByType,
         };
         let is_padded = matches!(written, Char(_) | Character(_));
@@ -100,6 +106,11 @@ impl Declared {
                 return source
                     .map_or(Self::COMPUTED, |(input, at)| Self::by_query(input, at, layouts));
             }
+            Expr::ScalarFunction(call) if call.func == *PROVISIONAL => {
+                let inner = Self::by_value(&call.args[0], node, layouts);
+                let is_stated = matches!(inner.rounding, Rounding::Within { .. });
+                return if is_stated { inner } else { Self::COMPUTED };
+            }
             Expr::ScalarSubquery(query) => return Self::by_query(&query.subquery, 0, layouts),
             Expr::ScalarFunction(call)
                 if matches!(call.name(), "coalesce" | "greatest" | "least") =>
@@ -136,6 +147,14 @@ impl Declared {
                 let length = length.filter(|it| *it > 0);
                 let is_padded = call.func == *TO_CHARACTER;
                 Self { length, is_padded, is_varying: !is_padded, ..Self::default() }
+            }
+            Expr::ScalarFunction(call) if call.func == *FIT_DIGITS => {
+                let number = |at: usize| call.args.get(at)?.as_literal()?.to_string().parse().ok();
+                let within = |(precision, scale)| Rounding::Within { precision, scale };
+                Self {
+                    rounding: number(1).zip(number(2)).map_or(Rounding::Never, within),
+                    ..Self::COMPUTED
+                }
             }
             _ => Self::COMPUTED,
         }

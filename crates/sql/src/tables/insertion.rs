@@ -15,8 +15,8 @@ use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
 use pivotwell_catalog::{Layout, Rounding, Table, TableDefinition};
 use pivotwell_dialect::{
-    FIT_LENGTH, FIT_SCALE, SCHEMA, TO_CHARACTER, folded, is_plain_numeric, padded_width, printed,
-    provisional_type, quote_identifier, to_error, written_cast, written_in,
+    FIT_DIGITS, FIT_LENGTH, FIT_SCALE, PROVISIONAL, SCHEMA, TO_CHARACTER, folded, is_plain_numeric,
+    padded_width, printed, provisional_type, quote_identifier, to_error, written_cast, written_in,
 };
 use pivotwell_dialect::{Json, Kind};
 use pivotwell_protocol::{Error, Result, SqlState};
@@ -287,6 +287,11 @@ impl Insertion {
             }
             Rounding::To(scale) => {
                 written_cast(cast(value, DataType::Decimal128(38, scale)), wanted.clone())
+            }
+            Rounding::Within { precision, scale } => {
+                let exact = written_cast(value, wanted.clone());
+                let digits = [precision, scale].map(|it| lit(i64::from(it)));
+                PROVISIONAL.call(vec![FIT_DIGITS.call([exact].into_iter().chain(digits).collect())])
             }
             Rounding::Never if wanted.is_decimal() => {
                 FIT_SCALE.call(vec![value, lit(ScalarValue::try_from(wanted).map_err(to_error)?)])
