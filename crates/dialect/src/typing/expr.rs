@@ -18,7 +18,7 @@ use super::arithmetic::{arithmetic, bitwise, negation};
 use super::floats::unsign_zero;
 use super::implicit::{Meeting, Taker, check_cast, check_conversion, is_quoted, is_untyped};
 use super::unify::{is_coarse, meet, unify};
-use super::{composite, math, numbers, text, time};
+use super::{composite, keys, math, numbers, text, time};
 use crate::aggregates::{SUM_BIGINT, SUM_REAL, of_exact_numbers};
 use crate::error::raise;
 use crate::functions::time::{INTERVAL, INTERVAL_SPAN};
@@ -463,7 +463,7 @@ fn null_if(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
     }
     unify(call.args.iter_mut().collect(), schema, Meeting::Operator("="))?;
     call.args.iter_mut().try_for_each(|arg| unsign_zero(arg, schema))?;
-    let result = coerce(Expr::ScalarFunction(call), schema)?;
+    let result = keys::expr(coerce(Expr::ScalarFunction(call), schema)?, schema)?;
     let common = result.get_type(schema)?;
     Ok(convert(result, &common, &numbers::as_compared(&own, &common)))
 }

@@ -134,6 +134,9 @@ fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>
                 return Ok(Some(finish(call.func.call(std::mem::take(args)))));
             }
             "nullif" if !args[0].is_volatile() => return null_if(args, schema).map(Some),
+            "nullif" if holds_plain_numeric(&args[0].get_type(schema)?) => {
+                args.iter_mut().for_each(|arg| *arg = TRIMMED.call(vec![std::mem::take(arg)]))
+            }
             _ => {}
         }
     }
