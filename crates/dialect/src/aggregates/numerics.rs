@@ -62,7 +62,7 @@ impl<const SQUARES: bool> NumericSum<SQUARES> {
         };
         Ok(match kind {
             _ if count == 0 => None,
-            Kind::Sum => Some(total(0, 1)),
+            Kind::Sum | Kind::SumBigint => Some(total(0, 1)),
             Kind::Average => Some(total(0, 1).over(&Number::whole(count))?),
             Kind::Of(statistic) => statistic.of_numbers(count, total(0, 1), total(1, 2))?,
             other => return internal_err!("{other:?} of a numeric"),

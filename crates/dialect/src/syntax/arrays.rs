@@ -69,14 +69,21 @@ pub fn subscript(
         _ => None,
     };
     let list = access.expr.clone();
+    // As in an assignment, a fraction is rounded.
+    let whole = |position: &planned::Expr| match position.get_type(schema) {
+        Ok(own) if own.is_decimal() || own.is_floating() => {
+            planned::cast(position.clone(), DataType::Int32)
+        }
+        _ => position.clone(),
+    };
     Ok(match &access.field_access {
         GetFieldAccess::NamedStructField { .. } => PlannerResult::Original(access),
         _ if item_type(&list.get_type(schema)?).is_none() => PlannerResult::Original(access),
         GetFieldAccess::ListIndex { key } => {
-            PlannerResult::Planned(ITEM.call(vec![list, *key.clone()]))
+            PlannerResult::Planned(ITEM.call(vec![list, whole(key)]))
         }
         GetFieldAccess::ListRange { start, stop, stride } if number(stride) == Some(1) => {
-            PlannerResult::Planned(SLICE.call(vec![list, *start.clone(), *stop.clone()]))
+            PlannerResult::Planned(SLICE.call(vec![list, whole(start), whole(stop)]))
         }
         GetFieldAccess::ListRange { .. } => PlannerResult::Original(access),
     })

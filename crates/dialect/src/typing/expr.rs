@@ -496,6 +496,14 @@ fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
             let construct = name.trim_start_matches("make_").to_uppercase();
             unify(call.args.iter_mut().collect(), schema, Meeting::Choice(&construct))?;
         }
+        "nvl2" => unify(call.args.iter_mut().skip(1).collect(), schema, Meeting::Choice("NVL2"))?,
+        // They take any type as they are planned, and only Arrow's decimals as they run.
+        name if (name == "to_date" || name.starts_with("to_timestamp_"))
+            && let [count] = &mut call.args[..]
+            && count.get_type(schema)? == plain_numeric() =>
+        {
+            *count = convert(std::mem::take(count), &plain_numeric(), &DataType::Decimal128(38, 18))
+        }
         "generate_series" => return numbers::series(call, schema),
         name @ ("cast_to_type" | "try_cast_to_type")
             if let [value, like] = &call.args[..]
