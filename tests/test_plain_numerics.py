@@ -11,12 +11,14 @@ import adbc_driver_flightsql.dbapi as adbc
 import duckdb
 import psycopg
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from harness import paths
 from harness.cluster import Cluster
 from harness.postgres import Postgres
 from tests.bugs import known_issue
+from tests.bugs.test_sql import cases
 
 TABLES = """
 CREATE TABLE fine (x numeric(30, 12), y int);
@@ -27,6 +29,8 @@ INSERT INTO amounts VALUES
     (3, 2, 9223372036854775807, 0, -2.25), (4, 0, -9223372036854775808, 7, 0),
     (5, 1, 5, 0.01, 0.000), (6, 2, 6000000000, 12.34, 100), (7, 0, 7, 99.99, 0.125),
     (8, 1, 8, 3, -1000.0001), (9, 2, 9, 4, 1e-25), (10, 0, 10, 5, 1e40), (11, 1, NULL, NULL, NULL);
+CREATE TABLE lists (id int, v numeric, l numeric[]);
+INSERT INTO lists VALUES (1, 1.500, '{1.50,10,1e-30,9,1.5,NULL,1e30}'), (2, NULL, NULL);
 CREATE TABLE pairs AS SELECT p.v AS a, q.v AS b FROM amounts p, amounts q WHERE p.id <> 10
 """
 
@@ -205,3 +209,129 @@ def test_q86_a_product_can_have_over_38_digits(engines):
 @pytest.mark.parametrize("value", ["min(price)::numeric(38, 20)", "sum(DISTINCT v)"])
 def test_q87_every_text_has_its_zeros(engines, value):
     assert_same(engines, f"SELECT ({value})::text FROM amounts WHERE id = 2")
+
+
+@cases(
+    client="SELECT price::numeric(38, 20), sum(price::numeric(30, 20)) OVER () FROM amounts",
+    stored="""CREATE TABLE q87 (x numeric(38, 20), xs numeric(38, 20)[]);
+        INSERT INTO q87 VALUES (1.5, '{1}'); SELECT x, xs, x::numeric FROM q87""",
+    groups="""SELECT k, sum(DISTINCT v) FILTER (WHERE id > 1), count(DISTINCT v) FROM amounts
+        WHERE id <> 4 GROUP BY ROLLUP (k)""",
+)
+def test_q87_other_zeros(engines, sql):
+    assert_same(engines, sql)
+
+
+@cases(
+    append="SELECT array_append(l, 1.5), array_prepend(1, l), array_append(l, '2.0') FROM lists",
+    scales="SELECT array_append(ARRAY[price], 1.555)::text FROM amounts",
+    float="SELECT array_append(l, 0.5::float8) FROM lists",
+)
+def test_q88_an_item_need_not_have_the_scale_of_its_array(engines, sql):
+    assert_same(engines, sql)
+
+
+TINY, HUGE = "0." + "0" * 29 + "1", "1" + "0" * 30
+
+
+@pytest.mark.parametrize(
+    "call, expected",
+    [
+        ("array_sort(l)", f"{{NULL,{TINY},1.5,1.50,9,10,{HUGE}}}"),
+        ("array_sort(l[2:4], 'DESC', 'NULLS LAST')", f"{{10,9,{TINY}}}"),
+        ("array_min(l)", TINY),
+        ("array_max(l)", HUGE),
+        ("array_has(l, v) AND array_has(l, 9) AND NOT array_has(l, 0)", "true"),
+        ("array_has_all(l, ARRAY[v, 10.0]) AND NOT array_has_any(l, ARRAY[0])", "true"),
+        ("array_distinct(l[1:5])", f"{{1.5,10,{TINY},9}}"),
+        ("array_intersect(l, ARRAY[9.00, 0])", "{9}"),
+        ("array_remove_all(l[1:5], v)", f"{{10,{TINY},9}}"),
+        ("list_position(l, 9.0)", "4"),
+        ("array_join(l[1:2], ' ')", "1.50 10"),
+        ("array_sum(l[1:2])", "11.5"),
+        ("nvl2(v, v, 0.5)", "1.500"),
+        ("cast_to_type(v, 1)", "2"),
+        ("TRY_CAST('1e-30' AS numeric)", TINY),
+        ("to_timestamp_seconds(v * 2)::timestamp", "1970-01-01 00:00:03"),
+        ("map(['k'], [v]) = map(['k'], [l[1]])", "true"),
+        ("l[v]", "10"),
+    ],
+)
+def test_q98_the_functions_that_postgresql_lacks_take_every_digit(engines, call, expected):
+    sql = f"SELECT ({call})::text FROM lists ORDER BY id LIMIT 1"
+    found = engines[0].execute(sql).fetchone()[0]
+    assert found.replace("1.50,1.5", "1.5,1.50") == expected
+
+
+@cases(
+    long="v RANGE BETWEEN 1e-30 FOLLOWING AND 1e50 FOLLOWING",
+    descending="v DESC NULLS LAST RANGE BETWEEN 1e-25 PRECEDING AND 0.125 FOLLOWING",
+    close="1e30 + id * 1e-30 RANGE 2e-30 PRECEDING",
+    before="v RANGE BETWEEN 100 PRECEDING AND 9 PRECEDING",
+    far="price RANGE 1e37 PRECEDING",
+    fine="big::numeric(38, 0) * 10000000000000000 RANGE 0.000001 PRECEDING",
+    wide="price::numeric(50, 10) RANGE 1 PRECEDING",
+)
+def test_q90_a_range_is_exact_for_any_numeric(engines, sql):
+    assert_same(engines, f"SELECT id, sum(id) OVER (ORDER BY {sql}) FROM amounts")
+
+
+@cases(
+    constant="SELECT id, nullif(1.5, v), nullif(0, v), nullif(100, v * 1.0) FROM amounts",
+    column="SELECT id, nullif(price, v), nullif(id, id / 1.0) FROM amounts",
+    average="SELECT nullif(max(id), avg(id)) FROM amounts GROUP BY id",
+    volatile="SELECT count(nullif(floor(random())::numeric * v, 0)) FROM amounts",
+)
+def test_q97_nullif_compares_values_and_not_their_zeros(engines, sql):
+    assert_same(engines, sql)
+
+
+@cases(
+    quarters="SELECT * FROM generate_series(0, 1, 0.25)",
+    down="SELECT array_agg(g) FROM generate_series(1.0, -1, -0.75) g",
+    long="SELECT count(*), sum(g) FROM generate_series(1, 3e5) g",
+    empty="SELECT * FROM generate_series(1, 0.9, 0.5)",
+    null="SELECT * FROM generate_series(1, NULL, 0.5)",
+    zero="SELECT * FROM generate_series(1, 2, 0.0)",
+    lateral="SELECT id, z.* FROM amounts, generate_series(price, 2, 0.5) WITH ORDINALITY z",
+    item="SELECT id, generate_series(1, ceil(price / 10)) FROM amounts",
+)
+def test_q99_a_series_counts_in_numerics(engines, sql):
+    assert_same(engines, sql)
+
+
+@cases(
+    dec="SELECT v::dec, price::dec(4, 1), price::dec(3), ARRAY[v]::dec[] FROM amounts",
+    wide="SELECT v::numeric(100, 2), v::numeric(78), v::numeric(70, -39) FROM amounts",
+    small="SELECT (price / 1e4)::numeric(3, 5) FROM amounts WHERE price < 99",
+    overflow="SELECT price::numeric(3, 5) FROM amounts",
+    stored="""CREATE TABLE q100 (a numeric(78, 0), b numeric(100, 2) DEFAULT 1.005, c numeric(3, 5));
+        INSERT INTO q100 VALUES (1e77 + 0.5, DEFAULT, 0.001234567), ('2.5', 2.5::float8, NULL);
+        CREATE TABLE q100_copy AS SELECT *, b + 1 AS d FROM q100;
+        INSERT INTO q100_copy VALUES (0.5, 0.125, 0.000005, 0.125); SELECT * FROM q100_copy""",
+    refused="CREATE TABLE q100_small (c numeric(3, 5)); INSERT INTO q100_small VALUES (0.01)",
+)
+def test_q100_a_numeric_has_any_precision_and_scale(engines, sql):
+    assert_same(engines, sql)
+
+
+@pytest.mark.parametrize("kind", ["CSV", "PARQUET"])
+def test_q101_an_external_numeric_has_every_digit(engines, tmp_path, kind):
+    texts, path = ["0.50", TINY, HUGE], tmp_path / f"numerics.{kind.lower()}"
+    if kind == "CSV":
+        path.write_text("\n".join(texts))
+    else:
+        pq.write_table(pa.table({"v": texts}), path)
+    create = f"CREATE EXTERNAL TABLE q101_{kind} (v numeric) STORED AS {kind} LOCATION '{path}'"
+    engines[0].execute(create + (" OPTIONS (header false)" if kind == "CSV" else ""))
+    engines[0].execute(f"ANALYZE q101_{kind}")
+    found = engines[0].execute(f"SELECT v::text FROM q101_{kind} WHERE v > 0").fetchall()
+    assert sorted(text for (text,) in found) == sorted(texts)
+
+
+def test_an_export_is_read_without_the_zeros_that_it_added(engines, tmp_path):
+    ours, path = engines[0], tmp_path / "numerics.parquet"
+    ours.execute(f"COPY (SELECT v, ARRAY[v] AS vs FROM amounts WHERE id = 1) TO '{path}'")
+    ours.execute(f"CREATE EXTERNAL TABLE exported STORED AS PARQUET LOCATION '{path}'")
+    ours.execute("ANALYZE exported")
+    assert ours.execute("SELECT v::text, vs::text FROM exported").fetchall() == [("1.5", "{1.5}")]

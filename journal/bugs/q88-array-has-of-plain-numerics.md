@@ -1,10 +1,13 @@
-# q88: `array_has` refuses a constant beside a stored array of numerics (open)
+# q88: `array_has` refused a constant beside a stored array of numerics
 
-**How it showed.** `array_has(l, 1.5)`, where `CREATE TABLE AS` computed `l`, is error 42883. It was true until such columns became
-plain `numeric`s. `= ANY`, `@>` and `array_position` still work.
+**How it showed.** `array_has(l, 1.5)`, where `CREATE TABLE AS` computed `l`, was error 42883. So were `array_append(l, 1)` and
+`array_append(ARRAY[price], 1.555)`.
 
-**Cause.** By its message, the planner finds no common type for decimals of 38 digits and a decimal of another scale.
+**Cause.** DataFusion's signatures for a list and an item cast to no decimal but the one that is given. They are checked as a plan is
+written, before typing chooses the common type.
 
-**Tests.** `test_q88_…` in `tests/bugs/test_admitted.py`, expected to fail.
+**Fix.** `functions/stock.rs` lets such calls pass the planner, and typing gives their lists and items one type.
 
-**Tried.** Nothing.
+**Tests.** `test_q88_…` in `tests/bugs/test_admitted.py` and `tests/test_plain_numerics.py`.
+
+**Cost.** None.
