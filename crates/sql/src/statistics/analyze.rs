@@ -12,7 +12,7 @@ use arrow::error::ArrowError;
 use datafusion::common::{DataFusionError, ScalarValue, internal_datafusion_err};
 use itertools::Itertools;
 use pivotwell_catalog::{ColumnStatistics, Statistics, Table};
-use pivotwell_dialect::quote_identifier;
+use pivotwell_dialect::{holds_plain_numeric, quote_identifier};
 use pivotwell_protocol::{Error, Result, Rows};
 use rand::seq::SliceRandom;
 
@@ -102,7 +102,7 @@ fn read_column(
         let sketched = answer.number()?;
         let all_distinct = sketched >= values * (1.0 - SKETCH_ERROR);
         column.distinct = Some(if all_distinct { values } else { sketched });
-        let (min, max) = (answer.value()?.cast_to(data_type)?, answer.value()?.cast_to(data_type)?);
+        let (min, max) = (answer.value(data_type)?, answer.value(data_type)?);
         column.range = (is_useful_bound(&min) && is_useful_bound(&max)).then_some((min, max));
     }
     if *data_type == DataType::Utf8View {
@@ -147,7 +147,7 @@ fn shuffle(
     order.truncate(wanted);
     let order = UInt32Array::from(order);
     let columns = drawn.columns().iter().zip(schema.fields()).map(|(column, field)| {
-        let column = cast(&take(column, &order, None)?, field.data_type())?;
+        let column = as_in_table(&take(column, &order, None)?, field.data_type())?;
         Ok(match field.data_type() {
             DataType::Utf8View => Arc::new(column.as_string_view().gc()) as ArrayRef,
             DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
@@ -155,6 +155,14 @@ fn shuffle(
         })
     });
     RecordBatch::try_new(Arc::clone(schema), columns.collect::<Result<_, ArrowError>>()?)
+}
+
+/// A query has some columns in other types than their table.
+fn as_in_table(values: &ArrayRef, data_type: &DataType) -> Result<ArrayRef, DataFusionError> {
+    match holds_plain_numeric(values.data_type()) {
+        true => crate::tables::cast(values, data_type),
+        false => Ok(cast(values, data_type)?),
+    }
 }
 
 /// Gives a width to the columns that SQL cannot measure.
@@ -180,14 +188,14 @@ impl<'a> Row<'a> {
         Ok(Self(batch.columns().iter()))
     }
 
-    fn value(&mut self) -> Result<ScalarValue, DataFusionError> {
+    fn value(&mut self, data_type: &DataType) -> Result<ScalarValue, DataFusionError> {
         let column = self.0.next().ok_or_else(|| internal_datafusion_err!("too few columns"))?;
-        ScalarValue::try_from_array(column, 0)
+        ScalarValue::try_from_array(&as_in_table(column, data_type)?, 0)
     }
 
     /// NULL, the sum of no rows, is 0.
     fn number(&mut self) -> Result<f64, DataFusionError> {
-        match self.value()?.cast_to(&DataType::Float64)? {
+        match self.value(&DataType::Float64)? {
             ScalarValue::Float64(Some(number)) => Ok(number),
             _ => Ok(0.0),
         }
