@@ -401,6 +401,17 @@ fn long_number(constant: &Value) -> Option<Expr> {
     (digits.len().saturating_add(exponent) > 38).then(read)
 }
 
+/// What [`long_number`] was given.
+pub fn digits_of_long_number(respelled: &mut Expr) -> Option<String> {
+    let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = respelled
+    else {
+        return None;
+    };
+    let digits = quoted(unnamed(list.args.first_mut()?)?)?;
+    let is_number = digits.starts_with(|it: char| it.is_ascii_digit() || it == '.');
+    (is_number && name.to_string() == TO_NUMERIC.name()).then(|| digits.into())
+}
+
 fn function_call(mut function: Function) -> Result<Expr> {
     let name = match function.name.0.as_slice() {
         [name] => name.as_ident().map(folded).unwrap_or_default(),

@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, NamedWindowDefinition, NamedWindowExpr, Select, VisitMut, WindowSpec, WindowType,
-    visit_expressions_mut,
+    Expr, Ident, NamedWindowDefinition, NamedWindowExpr, Select, Value, VisitMut, WindowFrame,
+    WindowFrameBound, WindowSpec, WindowType, visit_expressions_mut,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
@@ -51,7 +51,20 @@ fn same_as(name: &Ident) -> WindowSpec {
     WindowSpec { window_name: Some(name.clone()), partition_by, order_by, window_frame }
 }
 
+/// The planner takes only a bare constant as an offset, and a long one has been respelled as a cast.
+fn bare_offsets(frame: &mut WindowFrame) {
+    for bound in frame.end_bound.iter_mut().chain([&mut frame.start_bound]) {
+        if let WindowFrameBound::Preceding(Some(offset)) | WindowFrameBound::Following(Some(offset)) =
+            bound
+            && let Some(digits) = super::exprs::digits_of_long_number(offset)
+        {
+            **offset = Expr::value(Value::Number(digits, false));
+        }
+    }
+}
+
 fn inherit(own: &mut WindowSpec, windows: &[NamedWindowDefinition]) -> Result<()> {
+    own.window_frame.iter_mut().for_each(bare_offsets);
     let Some(name) = own.window_name.take().as_ref().map(folded) else { return Ok(()) };
     let base = windows.iter().find(|window| folded(&window.0) == name);
     let Some(NamedWindowDefinition(_, NamedWindowExpr::WindowSpec(base))) = base else {

@@ -289,10 +289,12 @@ pub fn range_key(key: Expr, from: &DataType, frame: &WindowFrame) -> Result<Expr
         }
         WindowFrameBound::CurrentRow => None,
     });
+    let refusal = || not_impl_err!("a RANGE of {} cannot have this offset", type_name(from));
     let digits = offsets.map(|it| (it.length() - it.scale, it.scale));
     let Some((whole, scale)) = digits.reduce(|one, other| (one.0.max(other.0), one.1.max(other.1)))
     else {
-        return Ok(key);
+        // The offsets are intervals.
+        return if is_plain_numeric(from) || from.is_string() { refusal() } else { Ok(key) };
     };
     let to = match nearest_type(from) {
         own if own.is_integer() && scale == 0 => DataType::Int64,
@@ -306,7 +308,7 @@ pub fn range_key(key: Expr, from: &DataType, frame: &WindowFrame) -> Result<Expr
         long if is_fraction(&long) => {
             return Ok(RANGE_KEY.call(vec![super::expr::convert(key, from, &plain_numeric())]));
         }
-        _ => return not_impl_err!("a RANGE of {} cannot have this offset", type_name(from)),
+        _ => return refusal(),
     };
     Ok(super::expr::convert(key, from, &to))
 }
