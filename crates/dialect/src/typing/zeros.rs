@@ -126,6 +126,18 @@ pub fn keep_in_choice(choice: &mut Expr, schema: &DFSchema) -> Result<()> {
         {
             call.args.iter_mut().collect()
         }
+        Expr::ScalarFunction(call) if matches!(call.name(), "array_append" | "array_prepend") => {
+            let types =
+                call.args.iter().map(|it| it.get_type(schema)).collect::<Result<Vec<_>>>()?;
+            let items: Vec<_> =
+                types.iter().map(|it| item_type(it).unwrap_or(it).clone()).collect();
+            if let Some(to) = keeping(&items)
+                && let Some(at) = types.iter().position(|it| item_type(it).is_none())
+            {
+                call.args[at] = convert(std::mem::take(&mut call.args[at]), &types[at], &to);
+            }
+            return Ok(());
+        }
         Expr::WindowFunction(call) if matches!(call.fun.name(), "lag" | "lead") => {
             call.params.args.iter_mut().step_by(2).collect()
         }
