@@ -305,7 +305,7 @@ def test_q99_a_series_counts_in_numerics(engines, sql):
     wide="SELECT v::numeric(100, 2), v::numeric(78), v::numeric(70, -39) FROM amounts",
     small="SELECT (price / 1e4)::numeric(3, 5) FROM amounts WHERE price < 99",
     overflow="SELECT price::numeric(3, 5) FROM amounts",
-    stored="""CREATE TABLE q100 (a numeric(78, 0), b numeric(100, 2) DEFAULT 1.005, c numeric(3, 5));
+    stored="""CREATE TABLE q100 (a numeric(78), b numeric(100, 2) DEFAULT 1.005, c numeric(3, 5));
         INSERT INTO q100 VALUES (1e77 + 0.5, DEFAULT, 0.001234567), ('2.5', 2.5::float8, NULL);
         CREATE TABLE q100_copy AS SELECT *, b + 1 AS d FROM q100;
         INSERT INTO q100_copy VALUES (0.5, 0.125, 0.000005, 0.125); SELECT * FROM q100_copy""",
@@ -335,3 +335,15 @@ def test_an_export_is_read_without_the_zeros_that_it_added(engines, tmp_path):
     ours.execute(f"CREATE EXTERNAL TABLE exported STORED AS PARQUET LOCATION '{path}'")
     ours.execute("ANALYZE exported")
     assert ours.execute("SELECT v::text, vs::text FROM exported").fetchall() == [("1.5", "{1.5}")]
+
+
+@cases(
+    values="SELECT (x + 1)::text FROM amounts, LATERAL (VALUES (v), (big)) z (x)",
+    constants="SELECT x * 2 FROM (VALUES (1e-25), (1e20)) z (x)",
+    div="SELECT div('5', 2), div(7, sqrt(price)) FROM amounts WHERE price > 0",
+    wide="""SELECT coalesce(x, v), greatest(x, v + 0.1), ARRAY[x, v], array_cat(ARRAY[x], ARRAY[v])
+        FROM (SELECT big::numeric(76, 0) AS x, v FROM amounts) z""",
+    quoted="SELECT x::text FROM (VALUES (ARRAY[0.5]), (ARRAY[2]), ('{4.25}')) z (x)",
+)
+def test_q102_numerics_of_any_lengths_meet(engines, sql):
+    assert_same(engines, sql)

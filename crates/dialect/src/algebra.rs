@@ -15,6 +15,7 @@ use datafusion::logical_expr::{
     Union, Values, Window,
 };
 
+use crate::functions::{holds_plain_numeric, provisional_type};
 use crate::typing::{common_type, is_quoted};
 
 pub fn take(plan: Arc<LogicalPlan>) -> LogicalPlan {
@@ -125,7 +126,11 @@ pub fn values(values: Vec<Vec<Expr>>) -> Result<LogicalPlan> {
             cells.push(cell);
         }
         let text = cells.iter().map(|cell| cell.data_type()).find(|it| !it.is_null());
-        let data_type = common.or(text.cloned()).unwrap_or(DataType::Null);
+        let mut data_type = common.or(text.cloned()).unwrap_or(DataType::Null);
+        // Such cells have not been typed yet.
+        if !cells.iter().any(|cell| holds_plain_numeric(cell.data_type())) {
+            data_type = provisional_type(&data_type);
+        }
         let field = Field::new(format!("column{}", at + 1), data_type, nullable);
         let mut marks = cells.iter().filter(|it| !it.data_type().is_null()).map(|it| it.metadata());
         let shared = marks.next().filter(|first| marks.all(|other| other == *first));

@@ -13,7 +13,7 @@ use num_bigint::BigInt;
 
 use super::casts::{digits_of, fitting_type, numeric_type};
 use super::decimal::{Computed, Decimal, Fault, MOST_DIGITS, Rounding};
-use super::number::{self, Number, is_number, plain_numeric};
+use super::number::{self, Number, is_number, is_plain_numeric, plain_numeric, provisional_type};
 use super::numeric::{decimals, for_each_row, lost_float, numbers};
 use super::{Definition, Kernel, Returns, define};
 use crate::error::{out_of_range, raise};
@@ -104,7 +104,12 @@ fn of_exact_numbers<const N: usize>(
     let accepts = |types: &[DataType]| {
         let is_readable = |it: &DataType| is_number(it) || it.is_string() || it.is_null();
         let fits = types.len() == N && types.iter().all(is_readable);
-        fits.then(|| types.iter().map(numeric_type).collect())
+        // Text and floats come only in a plan as written, and the planner casts nothing to a struct.
+        let exact = |it: &DataType| match is_plain_numeric(it) {
+            true => it.clone(),
+            false => provisional_type(&numeric_type(it)),
+        };
+        fits.then(|| types.iter().map(exact).collect())
     };
     Definition { spreads_constants: false, ..Definition::new(name, accepts, returns, kernel) }
         .build()

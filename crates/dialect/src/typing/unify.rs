@@ -56,6 +56,10 @@ pub fn unify_typed(operands: Vec<&mut Expr>, types: &[DataType]) {
     let target = match uniform && takes_quoted {
         true if operands.iter().any(|it| is_quoted(it)) => Some(for_quoted(first)),
         true => Some(first.clone()),
+        false if item_type(first).is_some() && operands.iter().any(|it| is_quoted(it)) => {
+            let common = known.iter().try_fold(DataType::Null, |all, own| common_type(&all, own));
+            common.map(|lists| for_quoted(&lists))
+        }
         false => preferred(&known),
     };
     let Some(target) = target.map(|it| holding_constants(it, &operands, types)) else { return };
