@@ -6,7 +6,7 @@
 bytes, so it is given them without their zeros.
 
 **Fix.** A scan makes a file's `decimal(38, 20)` a plain `numeric` without trailing zeros, unless its column was declared `numeric(38, 20)`.
-Everywhere else that type is like any other. Beside `sum(DISTINCT v)` the sum of `v * 0` is taken, and added, which has the greatest scale.
+Everywhere else that type is like any other. Beside `sum(DISTINCT v)` the sum of `v * 0` is taken, and added, which has the greatest scale. `avg(DISTINCT v)` divides that.
 Of equal values PostgreSQL keeps the scale of whichever its sort puts first, and this depends on no order.
 
 **Test.** `test_q87_…` in `tests/test_plain_numerics.py`.

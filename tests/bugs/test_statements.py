@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, both_refuse, cases, ours, outcome, referee, servers
 
 __all__ = ["agree", "both_refuse", "ours", "referee", "servers"]

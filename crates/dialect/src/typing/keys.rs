@@ -7,13 +7,16 @@
 use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
+use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::expr_fn::min;
 use datafusion::logical_expr::expr::{AggregateFunction, ScalarFunction};
-use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Window, lit, when};
+use datafusion::logical_expr::{
+    Aggregate, Expr, ExprSchemable, LogicalPlan, Window, cast, lit, when,
+};
 use pivotwell_protocol::Error;
 
 use super::text::{has_own_spaces, pick_character, trimmed};
-use crate::aggregates::is_exact_aggregate;
+use crate::aggregates::{SUM, is_exact_aggregate};
 use crate::algebra::{aggregate, columns, map_exprs, named, project, take};
 use crate::error::raise;
 use crate::functions::time::{
@@ -21,8 +24,9 @@ use crate::functions::time::{
     INTERVAL_SPAN, LONGEST, SHORTEST, holds_interval,
 };
 use crate::functions::{
-    ADD, Json, KEYED, MULTIPLY, OF_KEYED, ORDER_KEY, TO_CHARACTER, TRIMMED, WITHOUT_REPEATS,
-    holds_plain_numeric, is_equal_by_key, is_ordered_by_key, is_plain_numeric,
+    ADD, DIVIDE, Json, KEYED, MULTIPLY, OF_KEYED, ORDER_KEY, TO_CHARACTER, TRIMMED,
+    WITHOUT_REPEATS, holds_plain_numeric, is_equal_by_key, is_ordered_by_key, is_plain_numeric,
+    numeric_type,
 };
 
 fn has_interval(value: &Expr, schema: &DFSchema) -> bool {
@@ -260,17 +264,19 @@ fn call(call: &mut AggregateFunction, schema: &DFSchema) -> Result<Option<Finish
     Ok(Some(Box::new(|list| of_list.call([vec![list], options].concat()))))
 }
 
-/// `sum(DISTINCT …)` gets plain `numeric`s without their trailing zeros. This is a 0 with the most that any had.
-fn lost_zeros(call: &AggregateFunction, schema: &DFSchema) -> Option<Expr> {
-    let ("sum", true, [value]) = (call.func.name(), call.params.distinct, &call.params.args[..])
+/// With `DISTINCT`, `sum` and `avg` get plain `numeric`s without their trailing zeros. This call gives a 0 with
+/// the most that any had.
+fn lost_zeros(call: &AggregateFunction, schema: &DFSchema) -> Option<AggregateFunction> {
+    let ("sum" | "avg_numeric", true, [value]) =
+        (call.func.name(), call.params.distinct, &call.params.args[..])
     else {
         return None;
     };
     let mut zeros = call.clone();
-    zeros.params.distinct = false;
+    (zeros.func, zeros.params.distinct) = (SUM.clone(), false);
     zeros.params.args =
         vec![MULTIPLY.call(vec![value.clone(), lit(ScalarValue::Decimal128(Some(0), 1, 0))])];
-    is_plain_numeric(&value.get_type(schema).ok()?).then_some(Expr::AggregateFunction(zeros))
+    is_plain_numeric(&value.get_type(schema).ok()?).then_some(zeros)
 }
 
 /// Groups by the key, and shows the least value of each group.
@@ -285,14 +291,26 @@ fn groups(node: Aggregate) -> Result<LogicalPlan> {
         .map(|(at, it)| (at, it.clone().unalias()))
         .collect();
     let wanted = node.schema.clone();
-    let (mut finishes, mut zeros): (Vec<Option<Finish>>, _) = (vec![], vec![]);
+    let (mut finishes, mut others): (Vec<Option<Finish>>, _) = (vec![], vec![]);
     let plan = map_exprs(LogicalPlan::Aggregate(node), |mut expr| {
         match &mut expr {
             Expr::AggregateFunction(own) if let Some(zero) = lost_zeros(own, &input) => {
-                let name = Column::from_name(format!("__zero{}", zeros.len()));
-                zeros.push(named(zero, &name));
+                let mut beside = |call| {
+                    let name = Column::from_name(format!("__beside{}", others.len()));
+                    others.push(named(Expr::AggregateFunction(call), &name));
+                    Expr::from(name)
+                };
+                let (zero, is_average) = (beside(zero), own.func != *SUM);
+                own.func = SUM.clone();
                 call(own, &input)?;
-                finishes.push(Some(Box::new(|sum| ADD.call(vec![sum, name.into()]))))
+                let count = is_average
+                    .then(|| beside(AggregateFunction { func: count_udaf(), ..own.clone() }));
+                finishes.push(Some(Box::new(|sum| {
+                    let count = count.map(|it| cast(it, numeric_type(&DataType::Int64)));
+                    count
+                        .into_iter()
+                        .fold(ADD.call(vec![sum, zero]), |sum, count| DIVIDE.call(vec![sum, count]))
+                })))
             }
             Expr::AggregateFunction(own) => finishes.push(call(own, &input)?),
             key if !measured.is_empty() || is_numeric_map(key, &input) => equate([key], &input),
@@ -305,7 +323,7 @@ fn groups(node: Aggregate) -> Result<LogicalPlan> {
     else {
         return Ok(plan);
     };
-    let (mut results, mut calls) = (columns(&wanted), [node.aggr_expr.clone(), zeros].concat());
+    let (mut results, mut calls) = (columns(&wanted), [node.aggr_expr.clone(), others].concat());
     for (at, mut key) in measured {
         let least = Column::from_name(format!("__least{at}"));
         let is_padded = has_own_spaces(&key, &input);

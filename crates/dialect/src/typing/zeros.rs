@@ -126,7 +126,9 @@ pub fn keep_in_choice(choice: &mut Expr, schema: &DFSchema) -> Result<()> {
         {
             call.args.iter_mut().collect()
         }
-        Expr::ScalarFunction(call) if matches!(call.name(), "array_append" | "array_prepend") => {
+        Expr::ScalarFunction(call)
+            if matches!(call.name(), "array_append" | "array_prepend" | "replace_items") =>
+        {
             let types =
                 call.args.iter().map(|it| it.get_type(schema)).collect::<Result<Vec<_>>>()?;
             let items: Vec<_> =
