@@ -6,6 +6,8 @@ has a line among the README's known issues.
 
 import pytest
 
+on_each_catalog = pytest.mark.parametrize("catalog", ["sqlite", "postgres"])
+
 
 def known_issue(symptom: str, strict: bool = True) -> pytest.MarkDecorator:
     """Expects a test to fail. Not `strict` is for one that passes when chance hides its bug."""

@@ -16,6 +16,7 @@ from harness import disks, flight, paths
 from harness.cluster import Cluster, wait_until
 from harness.postgres import Postgres
 from harness.preload import preloading
+from tests.bugs import on_each_catalog
 from tests.bugs.test_promises import stage
 from tests.bugs.test_storage import (
     LOG_SYNCS,
@@ -312,8 +313,9 @@ def test_s27_a_change_is_not_shown_before_it_is_synced(tmp_path):
                 stall.unlink()
 
 
-def test_p21_a_catalog_that_one_coordinator_has_accepted_is_believed_by_all(tmp_path):
-    with small_cluster(tmp_path, coordinators=2) as cluster:
+@on_each_catalog
+def test_p21_a_catalog_that_one_coordinator_has_accepted_is_believed_by_all(tmp_path, catalog):
+    with small_cluster(tmp_path, coordinators=2, catalog=catalog) as cluster:
         run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
         assert catalog_command(cluster, "backup", "--to", tmp_path / "monday.db")
         run(cluster, "INSERT INTO t VALUES (2)")
@@ -382,8 +384,11 @@ def test_s9_a_new_folder_is_synced_into_those_above_it(tmp_path):
         assert set(map(str, folders)) <= set(syncs.read_text().splitlines())
 
 
-def test_s5_a_worker_is_not_retired_while_a_query_needs_its_copy_of_a_dropped_table(tmp_path):
-    with stage(tmp_path, workers=2) as it:
+@on_each_catalog
+def test_s5_a_worker_is_not_retired_while_a_query_needs_its_copy_of_a_dropped_table(
+    tmp_path, catalog
+):
+    with stage(tmp_path, workers=2, catalog=catalog) as it:
         first, second = it.cluster.workers
         it.run(f"ALTER WORKER '{second.name}' RETIRE")
         assert it.run("CREATE TABLE t WITH (copies = 1) AS SELECT 7::bigint AS n") == []

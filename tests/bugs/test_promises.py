@@ -23,6 +23,7 @@ from harness.folder_store import FolderStore
 from harness.postgres import Postgres
 from harness.preload import preloading
 from harness.shell import Shell
+from tests.bugs import known_issue, on_each_catalog
 from tests.checker import network
 
 ROWS, GATED_ROWS = 1000, 200_000
@@ -101,8 +102,8 @@ class Stage:
 
 @contextlib.contextmanager
 def stage(folder, workers: int = 4, **options):
-    """With the catalog in PostgreSQL it has a network of its own, in which links can be cut."""
-    cuts = options.get("catalog") == "postgres"
+    """With several coordinators it has a network of its own, in which links can be cut."""
+    cuts = options.get("coordinators", 1) > 1 and options.get("catalog") in ("sqlite", "postgres")
     if cuts:
         network.require()
     with contextlib.ExitStack() as stack:
@@ -175,8 +176,9 @@ def test_p1_a_write_is_not_confirmed_after_its_copies_have_gone(tmp_path):
             assert it.run("SELECT count(n + 0) FROM t") == [((ROWS + GATED_ROWS) * confirmed,)]
 
 
-def test_p2_a_write_outlives_two_workers_that_are_lost_in_turn(tmp_path):
-    with stage(tmp_path) as it:
+@on_each_catalog
+def test_p2_a_write_outlives_two_workers_that_are_lost_in_turn(tmp_path, catalog):
+    with stage(tmp_path, catalog=catalog) as it:
         writing, holders = it.hold_long_insert(copies=2)
         for worker in holders:
             it.empty(worker)
@@ -186,8 +188,9 @@ def test_p2_a_write_outlives_two_workers_that_are_lost_in_turn(tmp_path):
 
 
 @pytest.mark.parametrize("copies", [2, 3])
-def test_p3_a_write_uses_a_worker_that_is_back_with_an_empty_disk(tmp_path, copies):
-    with stage(tmp_path, workers=copies) as it:
+@on_each_catalog
+def test_p3_a_write_uses_a_worker_that_is_back_with_an_empty_disk(tmp_path, catalog, copies):
+    with stage(tmp_path, workers=copies, catalog=catalog) as it:
         writing, holders = it.hold_long_insert(copies)
         it.empty(holders[0])
         it.release()
@@ -196,9 +199,10 @@ def test_p3_a_write_uses_a_worker_that_is_back_with_an_empty_disk(tmp_path, copi
 
 
 @pytest.mark.parametrize("change", ["INSERT INTO t VALUES (1)", "DROP TABLE t"])
-def test_p4_a_query_keeps_its_files_while_workers_are_lost_in_turn(tmp_path, change):
+@on_each_catalog
+def test_p4_a_query_keeps_its_files_while_workers_are_lost_in_turn(tmp_path, catalog, change):
     """The eighth `INSERT` has the small files merged."""
-    with stage(tmp_path) as it:
+    with stage(tmp_path, catalog=catalog) as it:
         assert it.run("CREATE TABLE t (n BIGINT)" + "; INSERT INTO t VALUES (1)" * 7) == []
         reading = it.hold(
             "SET pivotwell.sampling = off; SET pivotwell.adaptive = off; "
@@ -234,9 +238,10 @@ def test_p5_two_short_cuts_and_an_emptied_worker_fail_no_write(tmp_path):
         assert outcome == [] or lapsed and outcome.startswith(("40001", "55006")), outcome
 
 
-def test_p6_a_query_reads_a_table_that_is_replaced_as_it_begins(tmp_path):
+@on_each_catalog
+def test_p6_a_query_reads_a_table_that_is_replaced_as_it_begins(tmp_path, catalog):
     """Its coordinator has just started, and waits for a first worker."""
-    with stage(tmp_path, coordinators=2, catalog="postgres") as it:
+    with stage(tmp_path, coordinators=2, catalog=catalog) as it:
         assert it.run("CREATE TABLE t AS SELECT 1 AS n") == []
         with network.cut((worker, it.owner) for worker in it.cluster.workers):
             it.cluster.restart(it.owner)
@@ -267,24 +272,31 @@ def test_p7_the_shell_outlives_a_coordinator_that_stays_cut_off_from_the_catalog
 
 
 @pytest.mark.parametrize("kind", ["table", "view"])
-def test_p8_a_coordinator_with_an_old_catalog_gives_no_old_answer(tmp_path, kind):
+@on_each_catalog
+def test_p8_a_coordinator_with_an_old_catalog_gives_no_old_answer(tmp_path, catalog, kind):
     """All nodes die. The coordinator is back with an old disk, and the holders are not yet."""
     make, change = {
         "table": ("CREATE TABLE t (n INT)", "INSERT INTO t VALUES (1)"),
         "view": ("CREATE VIEW t AS SELECT 1 WHERE false", "CREATE OR REPLACE VIEW t AS SELECT 1"),
     }[kind]
-    with Cluster(tmp_path, slots=1, memory="512MiB", disk="1GiB", catalog="sqlite") as cluster:
+    with Cluster(tmp_path, slots=1, memory="512MiB", disk="1GiB", catalog=catalog) as cluster:
         it = Stage(cluster, None, None)
         assert it.run(make) == []
         time.sleep(3)
-        with contextlib.closing(sqlite3.connect(tmp_path / "catalog.db")) as catalog:
-            catalog.execute(f"VACUUM INTO '{tmp_path}/old.db'")
+        if cluster.postgres:
+            cluster.postgres.lag()
+        else:
+            with contextlib.closing(sqlite3.connect(tmp_path / "catalog.db")) as database:
+                database.execute(f"VACUUM INTO '{tmp_path}/old.db'")
         assert it.run(change) == []
         for node in cluster.nodes:
             node.kill()
-        for path in tmp_path.glob("catalog.db*"):
-            path.unlink()
-        (tmp_path / "old.db").rename(tmp_path / "catalog.db")
+        if cluster.postgres:
+            cluster.postgres.fail_over()
+        else:
+            for path in tmp_path.glob("catalog.db*"):
+                path.unlink()
+            (tmp_path / "old.db").rename(tmp_path / "catalog.db")
         for node in cluster.nodes:
             if not disks.copies_on(node):
                 cluster.restart(node)
@@ -295,10 +307,13 @@ def test_p8_a_coordinator_with_an_old_catalog_gives_no_old_answer(tmp_path, kind
         assert answer == [(1,)] or isinstance(answer, str), answer
 
 
-def test_p9_a_pause_of_the_only_coordinator_cancels_no_query(tmp_path):
+@on_each_catalog
+def test_p9_a_pause_of_the_only_coordinator_cancels_no_query(tmp_path, catalog):
     """The client asks for its rows at once, but the coordinator has just stopped."""
     with (
-        Cluster(tmp_path, workers=2, slots=1, memory="512MiB", disk="1GiB") as cluster,
+        Cluster(
+            tmp_path, workers=2, slots=1, memory="512MiB", disk="1GiB", catalog=catalog
+        ) as cluster,
         flight.bare(cluster) as client,
     ):
         info = client.get_flight_info(flight.query("SELECT value FROM generate_series(1, 3000000)"))
@@ -411,8 +426,9 @@ def test_p15_a_write_whose_commit_is_not_answered_happens_once_and_is_confirmed(
             assert sorted(it.run(everything)) == [(1,)] * 3 + [(2,)]
 
 
-def test_p24_a_setting_before_a_write_does_not_cost_it_its_second_try(tmp_path):
-    with stage(tmp_path) as it:
+@on_each_catalog
+def test_p24_a_setting_before_a_write_does_not_cost_it_its_second_try(tmp_path, catalog):
+    with stage(tmp_path, catalog=catalog) as it:
         writing, _ = it.hold_long_insert(copies=2)
         assert it.run("CREATE OR REPLACE TABLE t AS SELECT * FROM t") == []
         it.release()
@@ -420,8 +436,11 @@ def test_p24_a_setting_before_a_write_does_not_cost_it_its_second_try(tmp_path):
         assert it.run("SELECT count(*) FROM t") == [(ROWS + GATED_ROWS,)]
 
 
-def test_p25_a_transaction_whose_files_were_given_up_does_not_call_its_table_damaged(tmp_path):
-    with stage(tmp_path, coordinators=2, catalog="postgres") as it:
+@on_each_catalog
+def test_p25_a_transaction_whose_files_were_given_up_does_not_call_its_table_damaged(
+    tmp_path, catalog
+):
+    with stage(tmp_path, coordinators=2, catalog=catalog) as it:
         assert it.run("CREATE TABLE t (n BIGINT)") == []
         with it.cluster.connect(it.owner) as writer:
             writer.execute("BEGIN; INSERT INTO t VALUES (1)")

@@ -15,12 +15,12 @@ import pytest
 from harness import disks, paths
 from harness.cluster import Cluster, Node, wait_until
 from harness.web import ask, log_in
+from tests.bugs import on_each_catalog
 from tests.bugs.test_catalog import kill_all, state_of
 from tests.bugs.test_storage import error_of, run
 
 RECOVER, ACCEPT = "ALTER SYSTEM RECOVER CATALOG", "ALTER SYSTEM ACCEPT CATALOG"
 NUMBERS = "SELECT n FROM t ORDER BY n"
-on_each_catalog = pytest.mark.parametrize("catalog", ["sqlite", "postgres"])
 _lost = itertools.count()
 
 

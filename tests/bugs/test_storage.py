@@ -102,12 +102,21 @@ int fdatasync(int fd) { return fsync(fd); }
 
 def small_cluster(folder: Path, workers: int = 2, **options) -> Cluster:
     sizes = {"slots": 1, "memory": "512MiB", "disk": "512MiB", "catalog": "sqlite"}
-    return Cluster(folder / "cluster", allow=[folder], workers=workers, **sizes, **options)
+    return Cluster(folder / "cluster", allow=[folder], workers=workers, **sizes | options)
+
+
+#: For a bug in the handling of the catalog's own file.
+only_in_sqlite = pytest.mark.parametrize("catalog", ["sqlite"])
+
+
+@pytest.fixture(params=["sqlite", "postgres"])
+def catalog(request) -> str:
+    return request.param
 
 
 @pytest.fixture
-def cluster(tmp_path):
-    with small_cluster(tmp_path) as cluster:
+def cluster(tmp_path, catalog):
+    with small_cluster(tmp_path, catalog=catalog) as cluster:
         yield cluster
 
 
@@ -136,11 +145,13 @@ def meanwhile(cluster: Cluster, sql: str, until: str):
 
 
 def catalog_command(cluster: Cluster, verb: str, *flags) -> bool:
-    command = [paths.PROGRAM, verb, "--catalog", cluster.folder / "catalog.db", *flags]
+    command = [paths.PROGRAM, verb, "--catalog", cluster.catalog, *flags]
     return subprocess.run(command).returncode == 0
 
 
 def remove_catalog(cluster: Cluster) -> None:
+    if cluster.postgres:
+        cluster.postgres.administer("DROP DATABASE postgres (FORCE)", "CREATE DATABASE postgres")
     for path in cluster.folder.glob("catalog.db*"):
         path.unlink()
 
@@ -206,6 +217,7 @@ def test_s2_a_table_over_the_folder_of_the_catalog_loses_no_later_write(cluster,
     assert run(cluster, "SELECT n FROM t ORDER BY n") == [(1,), (2,)]
 
 
+@only_in_sqlite
 def test_s3_a_catalog_that_is_moved_away_for_a_restore_can_be_put_back(cluster, tmp_path):
     catalog, backup = cluster.folder / "catalog.db", tmp_path / "monday.db"
     run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
@@ -230,8 +242,8 @@ def test_s4_a_retired_worker_gets_no_copy_of_a_write_that_was_under_way(cluster)
     assert run(cluster, "SELECT count(*) FROM t WHERE n % 1 = 0") == [(0 if refused else ROWS,)]
 
 
-def test_s5_the_files_of_the_last_backup_outlast_the_retirement_of_their_holders(tmp_path):
-    with small_cluster(tmp_path, workers=4) as cluster:
+def test_s5_the_files_of_the_last_backup_outlast_the_retirement_of_their_holders(tmp_path, catalog):
+    with small_cluster(tmp_path, workers=4, catalog=catalog) as cluster:
         old, new = cluster.workers[:2], cluster.workers[2:]
         run(cluster, "; ".join(f"ALTER WORKER '{worker.name}' RETIRE" for worker in new))
         run(cluster, "CREATE TABLE t (n INT)" + "; INSERT INTO t VALUES (1)" * 5)
@@ -276,8 +288,8 @@ def test_s7_a_confirmed_write_outlasts_a_crash_of_a_database_that_commits_lazily
         assert run(cluster, "SELECT n FROM t") == [(1,)]
 
 
-def test_s8_two_workers_on_one_folder_delete_no_confirmed_file(tmp_path):
-    with small_cluster(tmp_path, workers=1) as cluster:
+def test_s8_two_workers_on_one_folder_delete_no_confirmed_file(tmp_path, catalog):
+    with small_cluster(tmp_path, workers=1, catalog=catalog) as cluster:
         # Two that start together on a new folder often both find no id in it.
         (cluster.workers[0].dir / "tables" / "disk").write_text("")
         start_another(cluster, cluster.workers[0].dir)
@@ -286,11 +298,13 @@ def test_s8_two_workers_on_one_folder_delete_no_confirmed_file(tmp_path):
         assert run(cluster, "SELECT n FROM t") == [(1,)]
 
 
-def test_s9_a_copy_whose_sync_has_failed_is_not_believed(tmp_path):
+def test_s9_a_copy_whose_sync_has_failed_is_not_believed(tmp_path, catalog):
     source, order, unsynced = tmp_path / "sync.c", tmp_path / "order", tmp_path / "unsynced"
     source.write_text(FAIL_ONE_SYNC)
     names = {"FAIL_ONE_SYNC": str(order), "NOT_ON_DISK": str(unsynced)}
-    with small_cluster(tmp_path, environment=preloading(source, tmp_path) | names) as cluster:
+    with small_cluster(
+        tmp_path, environment=preloading(source, tmp_path) | names, catalog=catalog
+    ) as cluster:
         run(cluster, "CREATE TABLE t WITH (copies = 1) AS SELECT 1 AS n")
         (holder,) = holders(cluster)
         order.touch()
@@ -361,6 +375,7 @@ def test_s12_copy_does_not_overwrite_the_files_of_a_stored_table(cluster):
     assert run(cluster, "SELECT n FROM t") == [(1,)]
 
 
+@only_in_sqlite
 def test_s13_a_backup_does_not_replace_the_catalog_that_it_reads(cluster):
     catalog = cluster.folder / "catalog.db"
     run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
@@ -438,8 +453,8 @@ def test_s19_a_table_that_is_copied_to_csv_can_be_copied_back(cluster, tmp_path,
         assert run(cluster, "SELECT x::text FROM back") == [(value,)]
 
 
-def test_s20_a_write_that_has_lost_its_new_file_asks_to_be_run_again(tmp_path):
-    with small_cluster(tmp_path, workers=3) as cluster:
+def test_s20_a_write_that_has_lost_its_new_file_asks_to_be_run_again(tmp_path, catalog):
+    with small_cluster(tmp_path, workers=3, catalog=catalog) as cluster:
         run(cluster, "CREATE TABLE t (n BIGINT)")
         insert = f"INSERT INTO t SELECT 1 UNION ALL {SLOW_NOTHING}"
         with meanwhile(cluster, insert, A_FILE_IS_WRITTEN) as writing:
@@ -460,8 +475,8 @@ def test_s21_a_write_uses_a_disk_that_has_replaced_another(cluster):
     assert run(cluster, "SELECT count(*) FROM t WHERE n % 1 = 0") == [(ROWS,)]
 
 
-def test_s22_a_clone_of_a_folder_does_not_hide_the_files_of_the_original(tmp_path):
-    with small_cluster(tmp_path, workers=1) as cluster:
+def test_s22_a_clone_of_a_folder_does_not_hide_the_files_of_the_original(tmp_path, catalog):
+    with small_cluster(tmp_path, workers=1, catalog=catalog) as cluster:
         shutil.copytree(cluster.workers[0].dir, tmp_path / "clone")
         run(cluster, "CREATE TABLE t WITH (copies = 1) AS SELECT 1 AS n")
         start_another(cluster, tmp_path / "clone")

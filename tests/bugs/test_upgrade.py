@@ -20,7 +20,8 @@ import pytest
 from harness import disks, paths
 from harness.cluster import Cluster, wait_until
 from harness.preload import preloading
-from tests.bugs.test_recovery import RECOVER, back_up, lose_catalog, on_each_catalog, started
+from tests.bugs import on_each_catalog
+from tests.bugs.test_recovery import RECOVER, back_up, lose_catalog, started
 
 EARLIER = Path(__file__).with_name("made_by_2a11e0a.tar.gz")
 SCRIPTS = paths.ROOT / "crates" / "catalog" / "src" / "migrations"
