@@ -133,9 +133,6 @@ def test_k31_a_flight_call_that_fails_late_changes_nothing(cluster):
     assert run(cluster, "SELECT n FROM t ORDER BY n") == [(1,)]
 
 
-@known_issue(
-    "a catalog that is rolled back while every other disk is emptied is believed", strict=False
-)
 def test_p26_a_disk_that_is_rolled_back_gives_no_old_answer(cluster, tmp_path):
     """The stamp is written in place, and so keeps its time of birth, as in a disk's snapshot."""
     stamp = cluster.folder / "coordinator-0" / "stamp"
@@ -150,6 +147,21 @@ def test_p26_a_disk_that_is_rolled_back_gives_no_old_answer(cluster, tmp_path):
     cluster.restart(cluster.coordinator)
     for worker in cluster.workers:
         cluster.restart(worker, empty_disk=True)
+    wait_until(lambda: cluster.active_workers() == 2, "the new workers")
+    with may_refuse():
+        assert run(cluster, "SELECT n FROM v") == [(2,)]
+
+
+@known_issue("a catalog that is rolled back while every node's folder is emptied is believed")
+def test_p26_a_catalog_that_alone_is_left_gives_no_old_answer(cluster, tmp_path):
+    run(cluster, "CREATE VIEW v AS SELECT 1 AS n")
+    snapshot(cluster, tmp_path / "old.db")
+    run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2 AS n")
+    kill_all(cluster)
+    remove_catalog(cluster)
+    (tmp_path / "old.db").rename(cluster.folder / "catalog.db")
+    for node in cluster.nodes:
+        cluster.restart(node, empty_disk=True)
     wait_until(lambda: cluster.active_workers() == 2, "the new workers")
     with may_refuse():
         assert run(cluster, "SELECT n FROM v") == [(2,)]

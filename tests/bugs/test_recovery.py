@@ -4,20 +4,23 @@ import concurrent.futures
 import contextlib
 import itertools
 import random
+import shutil
+import sqlite3
 import struct
 import subprocess
 import threading
+import time
 from pathlib import Path
 
 import psycopg
 import pytest
 
-from harness import disks, paths
+from harness import disks, flight, paths
 from harness.cluster import Cluster, Node, wait_until
 from harness.web import ask, log_in
 from tests.bugs import on_each_catalog
 from tests.bugs.test_catalog import kill_all, state_of
-from tests.bugs.test_storage import error_of, run
+from tests.bugs.test_storage import error_of, retire, run
 
 RECOVER, ACCEPT = "ALTER SYSTEM RECOVER CATALOG", "ALTER SYSTEM ACCEPT CATALOG"
 NUMBERS = "SELECT n FROM t ORDER BY n"
@@ -325,3 +328,54 @@ def test_p16_a_standby_that_lagged_catches_up_under_running_coordinators(tmp_pat
                 assert connection.execute("SELECT sum(n), max(u) FROM t, u x(u)").fetchall() == [
                     (3, 3)
                 ]
+
+
+@pytest.mark.parametrize("whose", ["a file that was put back", "a copy", "another boot's"])
+def test_p26_a_catalog_for_which_no_witness_is_left_is_refused(cluster, whose):
+    """The catalog and the coordinator's record are rolled back, and every worker is emptied."""
+    stamp = cluster.coordinator.dir / "stamp"
+    run(cluster, "CREATE VIEW v AS SELECT 1")
+    backup, old = back_up(cluster), stamp.read_text()
+    run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
+    replace_catalog(cluster, backup)
+    if whose == "a copy":
+        stamp.unlink()
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    stamp.write_text(old.replace(boot, "earlier") if whose == "another boot's" else old)
+    for worker in cluster.workers:
+        shutil.rmtree(worker.dir)
+    # The new disks are no witnesses at the second start either.
+    for _ in range(2):
+        cluster.stop()
+        cluster.start()
+        assert state_of(cluster, "SELECT * FROM v") == "55000"
+    run(cluster, ACCEPT)
+    assert run(cluster, "CREATE TABLE u AS SELECT * FROM v") == []
+    cluster.stop()
+    cluster.start()
+    assert run(cluster, "SELECT * FROM u") == [(1,)]
+
+
+def test_p26_an_emptied_disk_does_not_vouch_for_a_catalog(cluster):
+    missed, emptied, told = cluster.workers
+    run(cluster, "CREATE VIEW v AS SELECT 1")
+    backup = back_up(cluster)
+    missed.kill()
+    run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
+    replace_catalog(cluster, backup)
+    for node in [cluster.coordinator, emptied, missed]:
+        cluster.restart(node, empty_disk=node is not missed)
+    await_workers(cluster, 2)
+    assert state_of(cluster, "SET statement_timeout = '4s'; SELECT * FROM v") == "57014"
+    cluster.restart(told)
+    assert state_of(cluster, "SELECT * FROM v") == "55000"
+
+
+def test_p26_a_coordinator_that_has_its_record_starts_with_any_disks(cluster):
+    run(cluster, "CREATE VIEW v AS SELECT 1")
+    kill_all(cluster)
+    cluster.stop()
+    for worker in cluster.workers:
+        shutil.rmtree(worker.dir)
+    cluster.start()
+    assert run(cluster, "SELECT * FROM v") == [(1,)]

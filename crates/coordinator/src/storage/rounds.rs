@@ -315,7 +315,7 @@ impl Storage {
             asked.keeper && long_gone && !listed.contains(disk) && !all.disks[disk].retiring
         };
         let gone: Vec<_> = all.disks.keys().filter(is_spent).copied().collect();
-        if !seen.is_empty() || !gone.is_empty() {
+        if !(seen.is_empty() && gone.is_empty() || self.0.witnesses.awaits_disks()) {
             self.0.catalog.note_disks(&seen, &gone)?;
         }
         let relistings = plan.relistings.iter().map(|(position, holders)| {

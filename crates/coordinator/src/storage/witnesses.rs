@@ -5,14 +5,15 @@
 //! catalog that lacks the stamp of any witness is old, and nothing is answered from it.
 //!
 //! So after a start the catalog is believed only once a witness has spoken that was told: this
-//! coordinator's own record, or if that may be old itself, enough of the disks.
+//! coordinator's own record, or if that may be old itself, enough of the disks that the catalog
+//! knew before. A new disk has been told nothing, and is no witness.
 
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -26,8 +27,12 @@ use super::roster::Roster;
 const RECORD: &str = "stamp";
 /// Linux draws it at each boot.
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
-/// Stands in the record for the boot, once the catalog has had two coordinators at a time.
+/// Ends the record, once the catalog has had two coordinators at a time.
 const SHARED: &str = "shared";
+/// A record has the time of its writing. A file that was changed later than this has been put back.
+const TIME_TO_WRITE: Duration = Duration::from_millis(20);
+/// A write that is held up for longer is made again, so often.
+const WRITES: usize = 3;
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// After its start, a coordinator waits this long for all the disks that it knows of.
 const FOR_ALL_DISKS: Duration = Duration::from_secs(2);
@@ -55,12 +60,12 @@ struct Standing {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Quorum {
-    /// The record is this coordinator's own, and may yet lack a commit: its disk can have been rolled
-    /// back while the machine was down, and another coordinator can have gone on without it.
-    Half,
-    /// It has no record, or only a copy of one.
-    Most,
+struct Quorum {
+    /// Half are enough for a coordinator that has its own record. It may have none, or only a copy.
+    needs_most: bool,
+    /// The record may have been rolled back, and so may the catalog. Then it is not believed merely
+    /// because every disk that could contradict it has been replaced.
+    needs_one: bool,
 }
 
 /// What the file says.
@@ -68,6 +73,8 @@ struct Record {
     stamp: Stamp,
     born: String,
     boot: String,
+    written: Option<Duration>,
+    is_shared: bool,
 }
 
 impl Witnesses {
@@ -75,16 +82,17 @@ impl Witnesses {
         let (path, cluster) = (dir.join(RECORD), catalog.cluster_id()?);
         let boot = std::fs::read_to_string(BOOT_ID).unwrap_or("unknown".into()).trim().to_owned();
         let record = Record::read(&path, &cluster);
-        let awaited = match record.as_ref().filter(|it| it.born == birth(&path)) {
-            Some(own) => (own.boot != boot).then_some(Quorum::Half),
-            None => Some(Quorum::Most),
+        let awaited = match &record {
+            _ if catalog.manifests()?.disks.is_empty() => None,
+            Some(record) => record.quorum(&path, &boot),
+            None => Some(Quorum { needs_most: true, needs_one: false }),
         };
         let behind = match &record {
             Some(Record { stamp, .. }) if !catalog.accounts_for(*stamp)? => Some(*stamp),
             _ => None,
         };
         let (standing, was_shared) =
-            (Mutex::new(Standing { behind, awaited }), record.is_some_and(|it| it.boot == SHARED));
+            (Mutex::new(Standing { behind, awaited }), record.is_some_and(|it| it.is_shared));
         let (recorded, told) = Default::default();
         Ok(Self { path, cluster, boot, was_shared, standing, recorded, told })
     }
@@ -96,6 +104,11 @@ impl Witnesses {
     /// The commit that this coordinator remembers, and the catalog does not.
     pub fn ahead(&self) -> Option<Stamp> {
         self.standing.lock().behind
+    }
+
+    /// Until they have spoken the catalog must list no new disk, which would pass for a witness.
+    pub fn awaits_disks(&self) -> bool {
+        self.awaited().is_some()
     }
 
     fn awaited(&self) -> Option<Quorum> {
@@ -114,10 +127,20 @@ impl Witnesses {
         let Some((revision, is_shared)) = news.filter(|_| *recorded < news) else { return Ok(()) };
         let mut options = File::options();
         let file = options.write(true).create(true).truncate(false).mode(0o600).open(&self.path)?;
-        let (born, boot) = (birth(&self.path), if is_shared { SHARED } else { &self.boot });
-        let line = format!("{revision:016x} {} {} {born} {boot:36}\n", stamp.epoch, self.cluster);
-        file.write_all_at(line.as_bytes(), 0)?;
-        file.set_len(line.len() as u64)?;
+        let (born, shared) = (birth(&self.path), if is_shared { SHARED } else { "" });
+        let Self { cluster, boot, .. } = self;
+        for _ in 0..WRITES {
+            let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+            let (epoch, written) = (stamp.epoch, now.as_micros());
+            let line = format!(
+                "{revision:016x} {epoch} {cluster} {born} {boot:36} {written} {shared:6}\n"
+            );
+            file.write_all_at(line.as_bytes(), 0)?;
+            file.set_len(line.len() as u64)?;
+            if !has_changed_since(&self.path, now) {
+                break;
+            }
+        }
         file.sync_data()?;
         *recorded = news;
         Ok(())
@@ -131,6 +154,13 @@ fn birth(path: &Path) -> String {
     born.as_nanos().to_string()
 }
 
+/// By the time of the inode's last change, which no program can set.
+fn has_changed_since(path: &Path, written: Duration) -> bool {
+    let changed =
+        path.metadata().map(|it| Duration::new(it.ctime() as u64, it.ctime_nsec() as u32));
+    !changed.is_ok_and(|at| at <= written + TIME_TO_WRITE)
+}
+
 impl Record {
     fn read(path: &Path, cluster: &str) -> Option<Self> {
         let text = std::fs::read_to_string(path).ok()?;
@@ -138,7 +168,18 @@ impl Record {
         let mut number = || u64::from_str_radix(words.next()?, 16).ok();
         let stamp = Stamp { revision: number()?, epoch: EpochId(number()?) };
         words.next().filter(|own| *own == cluster)?;
-        Some(Self { stamp, born: words.next()?.into(), boot: words.next().unwrap_or("").into() })
+        let (born, boot) = (words.next()?.into(), words.next().unwrap_or("").into());
+        let written = words.next().and_then(|it| it.parse().ok()).map(Duration::from_micros);
+        Some(Self { stamp, born, boot, written, is_shared: text.trim_end().ends_with(SHARED) })
+    }
+
+    /// `None` if it has every commit. A disk can be rolled back while its machine is down, and
+    /// another coordinator can have gone on without this one.
+    fn quorum(&self, path: &Path, boot: &str) -> Option<Quorum> {
+        let is_copy = self.born != birth(path);
+        let is_untouched = self.written.is_some_and(|at| !has_changed_since(path, at));
+        let needs_one = is_copy || self.boot != boot || !is_untouched;
+        (needs_one || self.is_shared).then_some(Quorum { needs_most: is_copy, needs_one })
     }
 }
 
@@ -147,19 +188,27 @@ impl Roster {
         self.members.get(&disk).is_some_and(|member| member.is_heard())
     }
 
-    /// A disk that was retired or replaced will never speak, and is not counted.
-    fn has_heard_enough(&self, known: &Manifests, quorum: Option<Quorum>) -> bool {
+    /// How many of the known disks have spoken, and how many may yet. One that was retired or
+    /// replaced never will.
+    fn heard_and_silent(&self, known: &Manifests) -> (usize, usize) {
         let names: BTreeSet<_> = self.members.values().map(|it| &it.holder.name).collect();
         let expected = known.disks.iter().filter(|(disk, it)| {
             self.members.contains_key(disk) || !it.retiring && !names.contains(&it.holder.name)
         });
-        let (heard, silent): (Vec<_>, Vec<_>) =
-            expected.partition(|(disk, _)| self.has_heard(**disk));
-        match quorum {
-            None => true,
-            Some(Quorum::Half) => heard.len() >= silent.len(),
-            Some(Quorum::Most) => silent.is_empty() || heard.len() > silent.len(),
+        let heard = expected.clone().filter(|(disk, _)| self.has_heard(**disk)).count();
+        (heard, expected.count() - heard)
+    }
+
+    fn has_heard_enough(&self, known: &Manifests, quorum: Option<Quorum>) -> bool {
+        let Some(Quorum { needs_most, needs_one }) = quorum else { return true };
+        match self.heard_and_silent(known) {
+            (0, 0) => !needs_one,
+            (heard, silent) => heard >= silent + usize::from(needs_most),
         }
+    }
+
+    fn awaits_nobody(&self, known: &Manifests, quorum: Option<Quorum>) -> bool {
+        self.has_heard_enough(known, quorum) || self.heard_and_silent(known).1 == 0
     }
 }
 
@@ -185,7 +234,7 @@ impl Storage {
         if witnesses.awaited().is_some() && witnesses.ahead().is_none() {
             let known = self.blocking(|storage| storage.0.catalog.manifests()).await?;
             let enough = |it: &Roster| {
-                it.ahead().next().is_some() || it.has_heard_enough(&known, witnesses.awaited())
+                it.ahead().next().is_some() || it.awaits_nobody(&known, witnesses.awaited())
             };
             self.await_roster(FOR_MOST_DISKS, enough).await;
             self.blocking(Self::review_catalog).await?;
@@ -204,7 +253,7 @@ impl Storage {
         let known = self.blocking(|storage| storage.0.catalog.manifests()).await?;
         let enough = |it: &Roster| {
             !it.members.values().any(|member| member.live && member.is_coming())
-                && it.has_heard_enough(&known, self.0.witnesses.awaited())
+                && it.awaits_nobody(&known, self.0.witnesses.awaited())
         };
         self.await_roster(FOR_MOST_DISKS, enough).await;
         Ok(())
@@ -266,7 +315,9 @@ impl Storage {
     }
 
     pub(super) fn believe_catalog(&self) -> Result<()> {
-        *self.0.witnesses.standing.lock() = Standing::default();
+        if std::mem::take(&mut *self.0.witnesses.standing.lock()).awaited.is_some() {
+            self.0.round_wanted.notify_one();
+        }
         if self.0.witnesses.recorded.lock().is_some() {
             return Ok(());
         }
