@@ -379,3 +379,21 @@ def test_p26_a_coordinator_that_has_its_record_starts_with_any_disks(cluster):
         shutil.rmtree(worker.dir)
     cluster.start()
     assert run(cluster, "SELECT * FROM v") == [(1,)]
+
+
+def test_p36_a_worker_that_was_emptied_but_for_its_hidden_files_joins_a_new_cluster(cluster):
+    cluster.stop()
+    cluster.set_catalog_aside("earlier")
+    for node in cluster.nodes:
+        subprocess.run("rm -r ./*", shell=True, cwd=node.dir, check=True)
+    cluster.start()
+    assert run(cluster, "CREATE TABLE t AS SELECT 2 AS n") == []
+
+
+def test_p36_no_statement_writes_over_an_archive(tmp_path):
+    """Not even where a worker's own folder is allowed."""
+    folder = tmp_path / "cluster" / "worker-0"
+    folder.mkdir(parents=True)
+    with started(tmp_path, flags=["--allow-path", folder]) as cluster:
+        export = f"COPY (SELECT 1) TO '{archive_of(cluster.workers[0])}' (FORMAT csv)"
+        assert state_of(cluster, export) == "42501"

@@ -19,14 +19,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pivotwell_operators::disk::{Disk, Kept};
+use pivotwell_operators::storage::own_files::{ARCHIVE as NAME, ARCHIVE_DRAFT as DRAFT};
 use pivotwell_protocol::{Archive, ArchivePiece, ArchiveSpan, Bytes};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::folder::{Fingerprint, absent_is_fine};
 use crate::seal::{damaged, is_damage, pieces};
 
-const NAME: &str = ".pivotwell-archive";
-const DRAFT: &str = ".pivotwell-archive.new";
 const NUMBER_BYTES: u64 = 8;
 /// An upload that has not grown for this long was left by a coordinator that died.
 const ABANDONED: Duration = Duration::from_secs(120);
@@ -63,7 +62,6 @@ pub struct Piece(Arc<File>, Range<u64>);
 impl ArchiveFile {
     /// `dir` is the worker's folder.
     pub fn new(dir: &Path, budget: Arc<Disk>) -> Self {
-        pivotwell_operators::storage::own_files::reserve([NAME, DRAFT].map(|it| dir.join(it)));
         Self { dir: dir.to_owned(), budget, known: Mutex::default(), uploads: Mutex::default() }
     }
 

@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pivotwell_operators::disk::{Disk, Kept};
+use pivotwell_operators::storage::own_files::{ARCHIVE, WORKER};
 use pivotwell_protocol::{Bytes, DiskId, EpochId, FileId, Health, Inventory, Stamp};
 use tempfile::NamedTempFile;
 
@@ -81,6 +82,10 @@ impl Folder {
             return Err(io::Error::other("its folder of tables is in use by another worker"));
         }
         absent_is_fine(fs::remove_dir_all(path.join(DRAFTS)))?;
+        // `rm -r DIR/*` spares it, and the worker may go on to another cluster.
+        if WORKER.is_emptied(dir) {
+            absent_is_fine(fs::remove_file(dir.join(ARCHIVE)))?;
+        }
         let numbers = |name| {
             let text = absent_is_fine(fs::read(path.join(name)))?;
             let text = String::from_utf8_lossy(&text);

@@ -30,9 +30,13 @@ pub struct Owner {
     notes: &'static [&'static str],
 }
 
+/// A worker's archive of the catalog, and the next while that is written.
+pub const ARCHIVE: &str = ".pivotwell-archive";
+pub const ARCHIVE_DRAFT: &str = ".pivotwell-archive.new";
+
 pub const WORKER: Owner = Owner {
     mark: ".pivotwell-worker",
-    names: &["tables", "outputs", "spills", "cluster", "cluster.new"],
+    names: &["tables", "outputs", "spills", "cluster", "cluster.new", ARCHIVE, ARCHIVE_DRAFT],
     scratch: &["outputs", "spills", "tables/drafts"],
     notes: &["cluster", "cluster.new", "tables/disk", "tables/stamp"],
 };
@@ -67,6 +71,11 @@ impl Owner {
         // Any of them may be a link to another disk.
         reserve(self.names.iter().map(|name| dir.join(name)));
         Ok(())
+    }
+
+    /// Whether nothing in `dir` says whose it is, though hidden files may be left.
+    pub fn is_emptied(&self, dir: &Path) -> bool {
+        self.notes.iter().all(|name| dir.join(name).try_exists().is_ok_and(|exists| !exists))
     }
 
     /// Earlier versions left no mark. But a worker's disk has always had an id, and its notes are ids.
