@@ -397,3 +397,15 @@ def test_p36_no_statement_writes_over_an_archive(tmp_path):
     with started(tmp_path, flags=["--allow-path", folder]) as cluster:
         export = f"COPY (SELECT 1) TO '{archive_of(cluster.workers[0])}' (FORMAT csv)"
         assert state_of(cluster, export) == "42501"
+
+
+@on_each_catalog
+def test_p37_a_retirement_is_not_forgotten_with_the_catalog(tmp_path, catalog):
+    with started(tmp_path, workers=3, catalog=catalog) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        backup, worker = back_up(cluster), cluster.workers[0]
+        retire(cluster, worker)
+        lose_catalog(cluster, backup)
+        assert state_of(cluster, "CREATE TABLE u WITH (copies = 3) AS SELECT 1") == "55000"
+        run(cluster, RECOVER)
+        wait_until(lambda: disks.worker_states(cluster)[worker.name] == "retired", "it to show")

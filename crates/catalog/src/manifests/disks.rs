@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use pivotwell_protocol::{DiskId, Error, Holder, Result, SqlState, WriteId, WrittenFile};
 
+use super::REVISION;
 use super::kept::release;
 use crate::{Catalog, Transaction, values};
 
@@ -74,9 +75,9 @@ impl Catalog {
 
     /// Of every disk that the worker has had. Says whether there is any.
     pub fn set_retiring(&self, worker: &str, retiring: bool) -> Result<bool> {
-        self.revise(|db, revision| {
+        self.write_stamped(|db| {
             let sql = "UPDATE disks SET retiring = $1, changed = $2 WHERE name = $3";
-            Ok(db.execute(sql, &values![retiring, revision, worker])? > 0)
+            Ok(db.execute(sql, &values![retiring, db.advance(REVISION, 1)?, worker])? > 0)
         })
     }
 }

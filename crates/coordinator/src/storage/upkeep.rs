@@ -89,7 +89,8 @@ impl Storage {
             storage.0.round_wanted.notify_one();
             Ok(())
         })
-        .await
+        .await?;
+        self.witness_changes().await
     }
 
     fn check_can_do_without(&self, worker: &str) -> Result<()> {
