@@ -36,3 +36,9 @@ restarted. The catalog was then lost, twice a run, in some with a paused or lost
 transaction left open, a view of 300 kB and a second backup all came back right. So did every row after one archive was
 damaged or its disk emptied, and after a kill just behind the recovery. With the last record damaged on all disks, the
 catalog stayed refused.
+
+**Second try**, at the one file. Under running workers it was zeroed, deleted, doubled, reversed, given garbage, robbed of its first
+or a middle record, and replaced by a folder, a pipe or a link to a full device. Disks were filled to the last byte. Six recoveries ran at once on three
+coordinators, one raced an acceptance, and a catalog went from SQLite to PostgreSQL and back. The mislaid catalog was put back after a
+recovery. No confirmed change was lost. It found p36, p37 and x25. Also, a recovery waited 45 s for disks that had been retired since the backup. It now
+first takes what the archives have.

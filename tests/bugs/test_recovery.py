@@ -330,6 +330,25 @@ def test_p16_a_standby_that_lagged_catches_up_under_running_coordinators(tmp_pat
                 ]
 
 
+def test_p16_a_recovery_waits_for_no_disk_that_has_gone_since_the_backup(tmp_path):
+    with started(tmp_path, workers=4) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        backup, old, new = back_up(cluster), cluster.workers[:2], cluster.workers[2:]
+        for worker in old:
+            retire(cluster, worker)
+            worker.kill()
+        run(cluster, "INSERT INTO t VALUES (2)")
+        replace_catalog(cluster, backup)
+        cluster.restart(cluster.coordinator, empty_disk=True)
+        for worker in new:
+            cluster.restart(worker)
+        await_workers(cluster, 2)
+        began = time.monotonic()
+        run(cluster, RECOVER)
+        assert time.monotonic() - began < 45, "it has waited for them as long as it ever does"
+        assert run(cluster, NUMBERS) == [(1,), (2,)]
+
+
 @pytest.mark.parametrize("whose", ["a file that was put back", "a copy", "another boot's"])
 def test_p26_a_catalog_for_which_no_witness_is_left_is_refused(cluster, whose):
     """The catalog and the coordinator's record are rolled back, and every worker is emptied."""

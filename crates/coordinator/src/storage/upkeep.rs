@@ -136,8 +136,10 @@ impl Storage {
             Err(error) if error.state == SqlState::NOT_IN_PREREQUISITE_STATE => {}
             nothing_to_recover => return nothing_to_recover,
         }
-        // The archives may name more disks than the old catalog knew, which have yet to join.
-        while self.await_witnesses().await.and(self.restore_from_archives().await)? {}
+        // The old catalog may know disks that are long gone, and the archives name others.
+        while self.restore_from_archives().await == Ok(true)
+            || self.await_witnesses().await.and(self.restore_from_archives().await)?
+        {}
         self.await_catalog().await.map_err(|error| {
             error.with_hint(
                 "The catalog has all that the archives of the live workers have. Start the other \
