@@ -19,3 +19,5 @@ statement in each save of a journal, one more round trip for a new connection, a
 
 **What is left.** A server that claims a synchronous standby and fails over to another, or that hides its timeline,
 is believed. The history loses what the standby never got.
+
+**Second try.** A restore from a backup takes the catalog back as a failover does, and was not noticed. That is p38.

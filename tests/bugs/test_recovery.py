@@ -428,3 +428,22 @@ def test_p37_a_retirement_is_not_forgotten_with_the_catalog(tmp_path, catalog):
         assert state_of(cluster, "CREATE TABLE u WITH (copies = 3) AS SELECT 1") == "55000"
         run(cluster, RECOVER)
         wait_until(lambda: disks.worker_states(cluster)[worker.name] == "retired", "it to show")
+
+
+def test_p38_a_restore_takes_no_query_over_and_gives_out_no_id_again(tmp_path):
+    last = "SELECT max(query_id) FROM system.queries"
+    with started(tmp_path, coordinators=2, catalog="sqlite") as cluster:
+        with flight.bare(cluster) as client:
+            rows = flight.query("SELECT * FROM generate_series(1, 100000000)")
+            client.do_get(client.get_flight_info(rows).endpoints[0].ticket).read_chunk()
+            backup = back_up(cluster)
+        cluster.stop()
+        cluster.start()
+        run(cluster, "SELECT * FROM generate_series(1, 2)")
+        ((given,),) = run(cluster, last)
+        replace_catalog(cluster, backup)
+        with contextlib.closing(sqlite3.connect(cluster.catalog)) as restored:
+            assert restored.execute("SELECT count(*) FROM journals").fetchone() == (0,)
+        cluster.start()
+        run(cluster, "SELECT * FROM generate_series(1, 2)")
+        assert run(cluster, last) > [(given,)]

@@ -13,6 +13,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use ring::digest;
 
 use crate::database::{log, sqlite};
+use crate::history::forget_running_queries;
 use crate::manifests::{REVISION, begin_backup, end_backup};
 use crate::ownership::LEASE;
 use crate::{Database, Durability, Row, Transaction, Value, migrations, values};
@@ -92,7 +93,7 @@ pub fn restore(from: &Path, location: &str) -> Result<()> {
                      file if it has one.",
                 ));
             }
-            copy(source, target)
+            copy(source, target).and_then(|()| forget_running_queries(target))
         })
     })?;
     catalog.close();

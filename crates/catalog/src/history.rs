@@ -122,6 +122,13 @@ impl QueryIds {
     }
 }
 
+/// For a catalog that has gone back to a backup. Clients may still ask for the rest of a query, whose
+/// journal then lacks pages that they have, or whose id it does not know and would give out again.
+pub(crate) fn forget_running_queries(db: &Transaction) -> Result<()> {
+    db.execute("DELETE FROM journals", &[])?;
+    db.advance(QUERY_IDS, IDS_SKIPPED_AT_A_FAILOVER).map(drop)
+}
+
 impl Catalog {
     /// Records a query as running, at plan version 1, with this coordinator as its owner.
     pub fn begin_query(
