@@ -14,3 +14,6 @@ before its last page does. The first fix missed a cut of exactly one page, whose
 
 **Second try.** A backup whose end had been zeroed was still restored, since a seal whose count of changes differed from the
 header's was taken for outdated. Now only a file that has been opened as a catalog is excused.
+
+**Second try.** Three bits of each byte of the header, and 30 random bits, were flipped in turn, and all were refused. Only a change of the one byte that says "opened as a
+catalog" passes, and changes no content. A damaged backup that was copied into place was believed, which is s34.

@@ -447,3 +447,22 @@ def test_p38_a_restore_takes_no_query_over_and_gives_out_no_id_again(tmp_path):
         cluster.start()
         run(cluster, "SELECT * FROM generate_series(1, 2)")
         assert run(cluster, last) > [(given,)]
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_s34_a_backup_that_is_copied_into_place_is_checked_too(tmp_path, is_damaged):
+    with started(tmp_path, catalog="sqlite") as cluster:
+        run(cluster, "CREATE VIEW v AS SELECT 1234567 AS n")
+        whole = back_up(cluster).read_bytes()
+        cluster.stop()
+        cluster.set_catalog_aside("lost")
+        Path(cluster.catalog).write_bytes(whole.replace(b"1234567", b"1234566", is_damaged))
+        if is_damaged:
+            with pytest.raises(RuntimeError, match="damaged"):
+                cluster.start()
+            return
+        for _ in range(2):
+            cluster.start()
+            assert run(cluster, "SELECT n FROM v") == [(1234567,)]
+            kill_all(cluster)
+            cluster.stop()

@@ -151,6 +151,14 @@ fn seal_of(file: &File, pages_end: u64) -> io::Result<Vec<u8>> {
     Ok(digest.finish().as_ref().to_vec())
 }
 
+/// For a backup that is put in a catalog's place by hand. Any other file is not even opened.
+pub(crate) fn check_seal(path: &Path) -> io::Result<()> {
+    match path.metadata()?.len() % PAGE_BYTES == 0 || is_undamaged(path, &File::open(path)?)? {
+        true => Ok(()),
+        false => Err(io::Error::other("it is damaged, or is no catalog")),
+    }
+}
+
 /// A file has no seal if it is an older backup, and none that counts if it has been used as a catalog.
 fn is_undamaged(path: &Path, file: &File) -> io::Result<bool> {
     let size = file.metadata()?.len();

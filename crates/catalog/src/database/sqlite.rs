@@ -71,6 +71,9 @@ impl DatabaseFile {
         let _first = File::create(log::with_suffix(path, log::LOCK))
             .and_then(|lock| lock.lock().and_then(|()| make_private(path)).map(|()| lock))
             .map_err(|error| unusable(path, &error))?;
+        if !log::has_commits_in_log(path) {
+            crate::backup::check_seal(path).map_err(|error| unusable(path, &error))?;
+        }
         let anchor = connect(path).and_then(|anchor| {
             anchor.pragma_update(None, "journal_mode", "WAL")?;
             anchor.pragma_query(None, "schema_version", |_| Ok(())).map(|()| anchor)
