@@ -12,3 +12,5 @@ waits for a round. Takeovers and the list wait for belief as statements do.
 **Test.** `test_p21_…` in `tests/bugs/test_catalog.py`. The takeover has no test.
 
 **Cost.** None.
+
+**Second try.** A write that followed at once at the other coordinator failed with 40001, which is p40.

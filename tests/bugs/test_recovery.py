@@ -449,6 +449,22 @@ def test_p38_a_restore_takes_no_query_over_and_gives_out_no_id_again(tmp_path):
         assert run(cluster, last) > [(given,)]
 
 
+@on_each_catalog
+def test_p40_a_write_at_another_coordinator_may_follow_an_acceptance_at_once(tmp_path, catalog):
+    with started(tmp_path, coordinators=2, catalog=catalog) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        for _ in range(3):
+            backup = back_up(cluster)
+            run(cluster, "INSERT INTO t VALUES (2)")
+            lose_catalog(cluster, backup)
+            with cluster.connect(cluster.coordinators[1]) as other:
+                with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+                    other.execute(NUMBERS)
+                run(cluster, ACCEPT)
+                other.execute("INSERT INTO t VALUES (1)")
+        assert run(cluster, NUMBERS) == [(1,)] * 4
+
+
 @pytest.mark.parametrize("is_damaged", [False, True])
 def test_s34_a_backup_that_is_copied_into_place_is_checked_too(tmp_path, is_damaged):
     with started(tmp_path, catalog="sqlite") as cluster:

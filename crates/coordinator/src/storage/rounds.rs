@@ -170,6 +170,10 @@ impl Storage {
     fn decide(&self, mut asked: Asked) -> Result<Errands> {
         let catalog = &self.0.catalog;
         let epochs = catalog.epochs()?;
+        // Whoever accepts a catalog closes all other epochs, and no write must begin in one.
+        if epochs.0.get(&self.epoch()).is_some_and(|own| own.closed) {
+            self.report()?;
+        }
         catalog.refresh()?;
         let manifests = catalog.manifests()?;
         self.note_answers(&mut asked, &epochs);

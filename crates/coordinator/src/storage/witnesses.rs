@@ -303,6 +303,8 @@ impl Storage {
         let (catalog, witnesses) = (&self.0.catalog, &self.0.witnesses);
         let Standing { behind, awaited } = *witnesses.standing.lock();
         if behind.is_some_and(|stamp| catalog.accounts_for(stamp) == Ok(true)) {
+            // If another coordinator has accepted it, that has closed this one's epoch.
+            self.report()?;
             witnesses.standing.lock().behind = None;
         }
         let known = catalog.manifests()?;
