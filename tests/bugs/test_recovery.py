@@ -465,6 +465,28 @@ def test_p40_a_write_at_another_coordinator_may_follow_an_acceptance_at_once(tmp
         assert run(cluster, NUMBERS) == [(1,)] * 4
 
 
+@pytest.mark.parametrize("then", ["had no users", "had another password"])
+def test_x25_a_login_that_only_an_old_catalog_allows_ends_with_its_recovery(cluster, then):
+    def as_user(name: str, password: str) -> psycopg.Connection:
+        return cluster.connect(user=name, password=password)
+
+    users = "CREATE USER root SUPERUSER PASSWORD 'root'; CREATE USER ada SUPERUSER PASSWORD 'old'"
+    if then == "had no users":
+        backup = back_up(cluster)
+    run(cluster, users)
+    if then == "had another password":
+        backup = back_up(cluster)
+    with as_user("root", "root") as root:
+        root.execute("ALTER USER ada PASSWORD 'new'")
+    lose_catalog(cluster, backup)
+    with as_user("ada", "old") as thief, as_user("root", "root") as root:
+        root.execute(RECOVER)
+        with pytest.raises(psycopg.errors.InvalidAuthorizationSpecification):
+            thief.execute(NUMBERS)
+        if then == "had another password":
+            assert root.execute(NUMBERS).fetchall() == [(1,)]
+
+
 @pytest.mark.parametrize("is_damaged", [False, True])
 def test_s34_a_backup_that_is_copied_into_place_is_checked_too(tmp_path, is_damaged):
     with started(tmp_path, catalog="sqlite") as cluster:

@@ -23,6 +23,7 @@ use crate::{Catalog, Durability, Row, Transaction, values};
 
 const KEY: &str = "archive";
 const LINEAGE: &str = "lineage";
+const RECOVERIES: &str = "recoveries";
 const COUNTERS: [&str; 4] = [REVISION, "tables", "views", "users"];
 /// Columns of `tables`.
 const SCHEMA: usize = 4;
@@ -106,6 +107,11 @@ impl Catalog {
         let all = all.ok_or_else(unreadable)?;
         let has_changed = self.database().write(Durability::Now, |db| all.save(db))?;
         self.refresh().map(|()| has_changed)
+    }
+
+    /// How often it has been recovered, as of the last refresh.
+    pub fn recoveries(&self) -> u64 {
+        self.database().observed(RECOVERIES)
     }
 }
 
@@ -205,6 +211,7 @@ impl Changes {
         db.execute("UPDATE tables SET version = $1", &version)?;
         db.execute("UPDATE stored_tables SET changed = $1, purged = $1, appended = $1", &revision)?;
         db.execute("UPDATE disks SET changed = $1", &revision)?;
+        db.advance(RECOVERIES, 1)?;
         begin_lineage(db).map(|()| true)
     }
 

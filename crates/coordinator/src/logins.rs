@@ -45,6 +45,13 @@ pub struct Login {
     pub token: String,
 }
 
+/// What a session's login was judged by. It may have been a catalog that was old.
+pub struct Admission {
+    recoveries: u64,
+    /// It changes with the password. `None` for one who has no account.
+    token_key: Option<Vec<u8>>,
+}
+
 /// What a client must do to be let in under some name.
 pub enum Challenge {
     /// Nothing, since there are no users.
@@ -166,10 +173,8 @@ impl Logins {
 
     /// The token's user, as they are now.
     pub async fn redeem(&self, peer: Peer, token: &str) -> Result<Identity> {
-        token::redeem(&*self.users_for(peer).await?, token, chrono::Utc::now()).ok_or_else(|| {
-            Error::new(SqlState::INVALID_AUTHORIZATION, "the login is not valid any more")
-                .with_hint("Log in again.")
-        })
+        token::redeem(&*self.users_for(peer).await?, token, chrono::Utc::now())
+            .ok_or_else(login_ended)
     }
 
     /// From now on no coordinator takes the token. The user's other tokens stay good.
@@ -187,6 +192,27 @@ impl Logins {
             Some(_) => self.users().await?.current(earlier),
             None => Ok(earlier.clone()),
         }
+    }
+
+    /// For someone who has just been let in.
+    pub fn admission(&self, identity: &Identity) -> Admission {
+        let token_key = self.latest().and_then(|users| token_key_of(identity, &users));
+        Admission { recoveries: self.catalog.recoveries(), token_key }
+    }
+
+    /// Fails if the catalog has been recovered since, and would not have let them in.
+    pub async fn confirm(&self, identity: &Identity, admission: &mut Admission) -> Result<()> {
+        let recoveries = self.catalog.recoveries();
+        if recoveries == admission.recoveries {
+            return Ok(());
+        }
+        let users = self.users().await?;
+        let now = token_key_of(identity, &users);
+        if now != admission.token_key || now.is_none() && !users.is_empty() {
+            return Err(login_ended());
+        }
+        admission.recoveries = recoveries;
+        Ok(())
     }
 
     /// Fails for a peer who is not let in under any name.
@@ -236,6 +262,15 @@ impl Login {
     pub fn without_account(identity: Identity) -> Self {
         Self { token: token::issue(&identity.name, None, chrono::Utc::now()), identity }
     }
+}
+
+fn token_key_of(identity: &Identity, users: &Users) -> Option<Vec<u8>> {
+    identity.account.and(users.named(&identity.name)).map(|user| user.token_key.clone())
+}
+
+fn login_ended() -> Error {
+    Error::new(SqlState::INVALID_AUTHORIZATION, "the login is not valid any more")
+        .with_hint("Log in again.")
 }
 
 fn verifier_of(user: &User) -> Option<Verifier> {

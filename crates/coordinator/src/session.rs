@@ -70,11 +70,13 @@ use variables::Variables;
 pub use variables::{ArrowNumeric, is_variable};
 use writes::Unrecorded;
 
+use crate::logins::Admission;
 use crate::memory::Meter;
 
 pub struct Session {
     engine: Arc<Engine>,
     identity: Identity,
+    admission: Admission,
     activity: Arc<Activity>,
     account: Arc<Account>,
     _connection: Charge,
@@ -153,6 +155,7 @@ impl Session {
             activity,
             account,
             _connection,
+            admission: engine.logins.admission(&identity),
             engine,
             identity,
             interrupt,
@@ -310,6 +313,7 @@ impl Session {
 
     async fn run(&mut self, statement: &Statement, parameters: Vec<Parameter>) -> Result<Outcome> {
         self.await_catalog(statement).await?;
+        self.engine.logins.confirm(&self.identity, &mut self.admission).await?;
         self.identity = self.authorize(statement).await?;
         self.engine.logins.latest().inspect(|users| self.engine.quotas.catch_up(users));
         self.enter(statement).await?;
