@@ -13,4 +13,4 @@ again.
 **Cost.** One more statement in a commit that drops or replaces a table.
 
 **Second try.** 4,612 statements of ten kinds ran beside a loop of `CREATE OR REPLACE` and one of `DROP` and `CREATE`. No query, export or insert
-failed. An `ANALYZE` of the table that was replaced without pause did end in 40001.
+failed. An `ANALYZE` of the table that was replaced without pause did end in 40001, which is p39.

@@ -450,3 +450,22 @@ def test_p25_a_transaction_whose_files_were_given_up_does_not_call_its_table_dam
             it.owner.resume()
             with contextlib.suppress(psycopg.errors.SerializationFailure):
                 assert writer.execute("SELECT n FROM t").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    ("sql", "change"),
+    [
+        ("ANALYZE gated", "CREATE OR REPLACE TABLE gated AS SELECT 'a' AS other"),
+        ("BEGIN; ANALYZE gated; COMMIT", "CREATE OR REPLACE TABLE gated AS SELECT 1::int8 AS n"),
+        ("ANALYZE", "DROP TABLE gated"),
+    ],
+)
+def test_p39_analyze_outlives_its_table(tmp_path, sql, change):
+    with stage(tmp_path, workers=2) as it:
+        assert it.run("CREATE TABLE last AS SELECT 1 AS n") == []
+        analyzing = it.hold(sql)
+        wait_until(lambda: it.gate.has_held.value, "its first query")
+        assert it.run(change) == []
+        it.release()
+        assert analyzing.result() == []
+        assert it.run("SELECT max(row_count) FROM system.tables") == [(1,)]

@@ -1,6 +1,7 @@
 //! The statements that change the catalog. Each is on disk when its transaction has committed.
 
 use std::future::Future;
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use datafusion::common::TableReference;
@@ -8,6 +9,7 @@ use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
     AlterTable, AlterTableOperation, Analyze, Expr, ObjectName, SqlOption, Value,
 };
+use pivotwell_catalog::Table;
 use pivotwell_dialect::{SCHEMA, folded};
 use pivotwell_protocol::{Bytes, Error, Result, Rows, SqlState};
 
@@ -94,11 +96,28 @@ impl Tables {
                 let found = table.definition.schema.index_of(&column);
                 found.map_err(|_| Error::new(SqlState::UNDEFINED_COLUMN, message))?;
             }
-            let table = self.pin(table).await?.table().clone();
-            let found = statistics::analyze(&table, &run).await?;
-            self.off_the_runtime(move |it| it.catalog.record_analysis(&table, found)).await?;
+            let analyzing = async {
+                let table = self.pin(table.clone()).await?.table().clone();
+                let found = statistics::analyze(&table, &run).await?;
+                self.off_the_runtime(move |it| it.catalog.record_analysis(&table, found)).await
+            };
+            // One that has gone meanwhile would have taken its statistics with it.
+            if let Err(error) = analyzing.await
+                && (is_interruption(&error) || !self.has_gone(table).await?)
+            {
+                return Err(error);
+            }
         }
         Ok(())
+    }
+
+    /// Whether it has been dropped or replaced.
+    async fn has_gone(&self, table: Arc<Table>) -> Result<bool> {
+        self.off_the_runtime(move |it| {
+            it.catalog.refresh()?;
+            Ok(it.catalog.table(&table.definition.name).is_none_or(|now| now.id != table.id))
+        })
+        .await
     }
 }
 
@@ -109,6 +128,11 @@ impl Shared {
             self.catalog.tables().iter().map(|table| table.id).collect();
         remembered.retain(|id, _| live.contains(id));
     }
+}
+
+/// PostgreSQL's class of cancellations, timeouts and shutdowns.
+fn is_interruption(error: &Error) -> bool {
+    error.state.as_str().starts_with("57")
 }
 
 pub(super) fn parse_name(name: &ObjectName) -> Result<String> {
