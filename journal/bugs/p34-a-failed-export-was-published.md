@@ -7,7 +7,11 @@ The first then published the file, and told its client that all was well.
 
 **Fix.** It writes to its row just before it publishes, and gives up if that is refused.
 
-**Test.** `test_p34_…`. **Cost.** One commit in the catalog for each export.
+A store and the catalog cannot commit together, so the coordinator can still be given up in the very moment of publishing.
+It then sets the row to `finished` before it tells its client.
 
-**Left.** A store and the catalog cannot commit together. If the coordinator is given up in the very moment of publishing,
-the file is whole and the client is told so, but the row says `failed`.
+**Tests.** `test_p34_…`. **Cost.** One commit in the catalog for each export. In that one case a row says `failed` for as long
+as its coordinator is silent.
+
+**Second try.** A coordinator that was paused in the sync of its file left `failed` in the history, and told its client that all
+was well. That is the second part of the fix.

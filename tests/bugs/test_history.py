@@ -13,6 +13,8 @@ import pytest
 from harness import disks, flight
 from harness.client import Client
 from harness.cluster import wait_until
+from harness.preload import preloading
+from tests.bugs import on_each_catalog
 from tests.bugs.test_files import write
 from tests.bugs.test_promises import stage
 from tests.bugs.test_storage import run, small_cluster
@@ -129,3 +131,45 @@ def test_p34_an_export_that_the_history_calls_failed_is_not_published(tmp_path):
             concurrent.futures.wait([running], timeout=2)
         assert isinstance(running.result(), str)
         assert not file.exists()
+
+
+#: The sync of an export, which is the first step of publishing it, waits while `STALL` exists.
+STALL_EXPORTS = r"""
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int fsync(int fd) {
+    char own[64], path[4096] = "", *stall = getenv("STALL");
+    snprintf(own, sizeof own, "/proc/self/fd/%d", fd);
+    readlink(own, path, sizeof path - 1);
+    while (strstr(path, "/.draft-") && truncate(stall, 1) == 0) usleep(10000);
+    return syscall(SYS_fsync, fd);
+}
+"""
+
+
+@on_each_catalog
+def test_p34_an_export_that_is_given_up_as_it_is_published_has_finished(tmp_path, catalog):
+    source, stall, file = tmp_path / "stall.c", tmp_path / "stall", tmp_path / "out.csv"
+    source.write_text(STALL_EXPORTS)
+    stall.touch()
+    environment = preloading(source, tmp_path) | {"STALL": str(stall)}
+    row = "SELECT state, sqlstate FROM system.queries WHERE sql LIKE 'COPY%'"
+    with (
+        concurrent.futures.ThreadPoolExecutor() as pool,
+        small_cluster(
+            tmp_path, coordinators=2, catalog=catalog, environment=environment
+        ) as cluster,
+        cluster.connect(cluster.coordinators[1]) as other,
+    ):
+        running = pool.submit(run, cluster, f"COPY (SELECT 7 AS n) TO '{file}'")
+        wait_until(lambda: stall.stat().st_size, "it to publish")
+        cluster.coordinator.pause()
+        wait_until(lambda: other.execute(row).fetchone()[0] == "failed", "it to be given up")
+        stall.unlink()
+        cluster.coordinator.resume()
+        assert running.result() == [] and file.read_text().split()[-1] == "7"
+        assert other.execute(row).fetchall() == [("finished", None)]

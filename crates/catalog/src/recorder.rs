@@ -30,6 +30,8 @@ pub enum QueryChange {
     },
     Queued(bool),
     Save(Save),
+    /// Its export is in place. So it has finished, also if it was given up while it published.
+    Published,
     /// Finished, or with an error failed, or cancelled if that is [`SqlState::QUERY_CANCELED`].
     End {
         totals: Totals,
@@ -145,7 +147,7 @@ impl Writer {
         // and no client hears of an end that it could take out of the history.
         let is_acted_on = |it: &Pending| match &it.change {
             QueryChange::Save(save) => !save.pivots.is_empty(),
-            QueryChange::End { .. } => true,
+            QueryChange::Published | QueryChange::End { .. } => true,
             QueryChange::Begin { .. } | QueryChange::Queued(_) => false,
         };
         let durability =
@@ -210,6 +212,9 @@ pub(crate) const FAIL_OVER: &str = "UPDATE queries SET state = 'failed', sqlstat
 const DENY: &str = "UPDATE queries SET state = 'failed', error = $3, sqlstate = $4
     WHERE query_id = $1 AND epoch = $2 AND state = 'finished'";
 
+const PUBLISH: &str = "UPDATE queries SET state = 'finished', error = NULL, sqlstate = NULL
+    WHERE query_id = $1 AND epoch = $2";
+
 const FORGET: &str = "DELETE FROM journals WHERE query_id = $1
     AND EXISTS (SELECT 1 FROM queries WHERE query_id = $1 AND finished_at IS NOT NULL)";
 
@@ -221,10 +226,10 @@ const RENEW: &str = "UPDATE coordinators SET renewed_at = now_micros()
 const UPDATES: [usize; 2] = [2, 5];
 
 /// None depends on the answer to another, so all can be sent at once.
-fn statements(batch: &[Pending]) -> [Runs; 8] {
-    let sql = [FAIL_OVER, BEGIN, UPDATE, PIVOT, PART, UPDATE, FORGET, RENEW];
+fn statements(batch: &[Pending]) -> [Runs; 9] {
+    let sql = [FAIL_OVER, BEGIN, UPDATE, PIVOT, PART, UPDATE, PUBLISH, FORGET, RENEW];
     let mut statements = sql.map(|sql| (sql.to_owned(), Vec::new()));
-    let [journaled, begins, updates, pivots, parts, ends, ended, owners] =
+    let [journaled, begins, updates, pivots, parts, ends, published, ended, owners] =
         statements.each_mut().map(|it| &mut it.1);
     for pending @ Pending { tenure, change, at, .. } in batch {
         begins.extend(begin(pending).map(Vec::from));
@@ -239,6 +244,7 @@ fn statements(batch: &[Pending]) -> [Runs; 8] {
                     journal.iter().map(|it| values![tenure.query, tenure.epoch, it.0, it.1].into()),
                 );
             }
+            QueryChange::Published => published.push(values![tenure.query, tenure.epoch].into()),
             QueryChange::End { .. } => ended.push(values![tenure.query].into()),
             QueryChange::Begin { owner, .. } => *owners = vec![values![owner].into()],
             QueryChange::Queued(_) => {}
@@ -251,7 +257,7 @@ fn statements(batch: &[Pending]) -> [Runs; 8] {
 fn fenced(batch: &[Pending], changed: &[Vec<u64>]) -> HashSet<usize> {
     let [mut updates, mut ends] = UPDATES.map(|place| changed.get(place).into_iter().flatten());
     let refused = |(_, pending): &(usize, &Pending)| match pending.change {
-        QueryChange::Begin { .. } => false,
+        QueryChange::Begin { .. } | QueryChange::Published => false,
         QueryChange::End { .. } => ends.next() != Some(&1),
         QueryChange::Queued(_) | QueryChange::Save(_) => updates.next() != Some(&1),
     };
@@ -284,7 +290,7 @@ fn begin(pending: &Pending) -> Option<[Value; 8]> {
 
 fn update(Pending { tenure, change, at, .. }: &Pending) -> Option<[Value; 12]> {
     let (state, ended_at, error, totals) = match change {
-        QueryChange::Begin { .. } => return None,
+        QueryChange::Begin { .. } | QueryChange::Published => return None,
         QueryChange::Queued(true) => (Some(QueryState::Queued), None, None, None),
         QueryChange::Queued(false) => (Some(QueryState::Running), None, None, None),
         QueryChange::Save(save) => (None, None, None, Some(&save.totals)),

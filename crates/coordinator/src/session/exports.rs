@@ -122,8 +122,10 @@ impl Exporter {
             Ok(()) => self.folder(rows, outlet, &mut totals).await,
         };
         let totals = Totals { rows_streamed: Rows(0), ..totals };
-        // What has been published stands, whatever the history can be told.
-        let _ = self.writer.record.end(totals, outcome.as_ref().err()).await;
+        match &outcome {
+            Ok(_) => self.writer.record.end_published(totals).await,
+            Err(error) => drop(self.writer.record.end(totals, Some(error)).await),
+        }
         outcome
     }
 

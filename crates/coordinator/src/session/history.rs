@@ -104,6 +104,14 @@ impl Record {
         })
     }
 
+    /// For an export that has been published. That stands, whatever the history can be told.
+    pub async fn end_published(self, totals: Totals) {
+        let (done, written) = oneshot::channel();
+        let (catalog, tenure) = (self.engine.catalog(), self.owned.tenure);
+        catalog.record(tenure, QueryChange::Published, |outcome| drop(done.send(outcome)));
+        let _ = tokio::join!(clock::timeout(TIME_TO_RECORD, written), self.end(totals, None));
+    }
+
     /// Writes nothing if only the tenure has ended, and not the query.
     fn write(&mut self, totals: Totals, error: Option<Error>) -> oneshot::Receiver<Result<()>> {
         self.ended = true;
