@@ -12,3 +12,6 @@ the end also turns it into the client's error.
 
 **Cost.** None. If the end had committed and only its answer was lost, the row is right once its coordinator reaches the
 database again.
+
+**Second try.** Ten kinds of statement met an outage of 55 s, and each row agreed with its client. But a write inside a block, whose end
+alone was held up, got 57P03 and stayed `finished`. It now denies its end too. That test runs only with `-m long`.

@@ -173,3 +173,25 @@ def test_p34_an_export_that_is_given_up_as_it_is_published_has_finished(tmp_path
         cluster.coordinator.resume()
         assert running.result() == [] and file.read_text().split()[-1] == "7"
         assert other.execute(row).fetchall() == [("finished", None)]
+
+
+#: Until this session ends, the database records the end of no query.
+HOLD_ENDS = """
+    SELECT pg_advisory_lock(7, 7);
+    CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql
+    AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(7, 7); RETURN new; END';
+    CREATE TRIGGER hold BEFORE UPDATE ON queries FOR EACH ROW
+    WHEN (new.finished_at IS NOT NULL) EXECUTE FUNCTION hold()"""
+
+
+@pytest.mark.long
+def test_p10_the_history_agrees_with_a_write_in_a_block_whose_end_was_held_up(tmp_path):
+    """Its client waits for 45 s."""
+    row = "SELECT state FROM system.queries WHERE sql LIKE 'INSERT%' AND finished_at IS NOT NULL"
+    with small_cluster(tmp_path, catalog="postgres") as cluster:
+        run(cluster, "CREATE TABLE t (n BIGINT)")
+        with psycopg.connect(cluster.postgres.url, autocommit=True) as database:
+            database.execute(HOLD_ENDS)
+            with pytest.raises(psycopg.errors.CannotConnectNow):
+                run(cluster, "BEGIN; INSERT INTO t VALUES (1)")
+        assert wait_until(lambda: run(cluster, row), "its end") == [("failed",)]

@@ -64,6 +64,11 @@ impl Unrecorded {
     pub async fn record(self, error: Option<&Error>) -> Result<()> {
         self.record.end(Totals { rows_streamed: Rows(0), ..self.totals }, error).await
     }
+
+    /// For a write that has not committed, and so fails if this does.
+    pub async fn record_or_fail(self, error: Option<&Error>) -> Result<()> {
+        self.record.end_answer(Totals { rows_streamed: Rows(0), ..self.totals }, error).await
+    }
 }
 
 /// On whose behalf a write runs.

@@ -63,11 +63,14 @@ impl Session {
                 outcome = self.interrupt.guard(std::future::ready(outcome)).await;
             }
             let creates = write.as_ref().is_none_or(|it| it.creates);
-            if let Some(write) = write {
+            match write {
                 // A commit has itself told the history that the query finished.
-                let recorded = write.record(outcome.as_ref().err()).await;
-                outcome =
-                    outcome.and_then(|it| if commits { Ok(it) } else { recorded.map(|()| it) });
+                Some(write) if commits => drop(write.record(outcome.as_ref().err()).await),
+                Some(write) => {
+                    let recorded = write.record_or_fail(outcome.as_ref().err()).await;
+                    outcome = outcome.and_then(|it| recorded.map(|()| it));
+                }
+                None => {}
             }
             let most_tries = if creates { MOST_TRIES_TO_REPLACE } else { MOST_TRIES };
             // If another has taken its name, it may be content with that.
