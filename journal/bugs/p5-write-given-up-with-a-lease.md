@@ -11,3 +11,6 @@ and a write that has lost a file starts over. One whose epoch was closed still f
 **Tests.** `test_p5_…`, `test_s20_…` and `an_epoch_stays_open_while_its_coordinator_renews_its_lease`.
 
 **Cost.** `coordinators` has a column `epoch`.
+
+**Second try.** `CREATE TABLE AS`, `OR REPLACE`, `COPY FROM`, an `INSERT` with keys and one in a block each started over when their holders were
+killed, emptied or lost together. What cannot is an earlier statement of a transaction, which is p41.

@@ -469,3 +469,25 @@ def test_p39_analyze_outlives_its_table(tmp_path, sql, change):
         it.release()
         assert analyzing.result() == []
         assert it.run("SELECT max(row_count) FROM system.tables") == [(1,)]
+
+
+def commit_without_the_holder_of_an_earlier_write(it: Stage) -> None:
+    assert it.run("CREATE TABLE t (n BIGINT) WITH (copies = 1)") == []
+    with contextlib.closing(it.cluster.connect()) as connection:
+        connection.execute("BEGIN; INSERT INTO t VALUES (1)")
+        it.empty(next(worker for worker in it.cluster.workers if disks.copies_on(worker)))
+        connection.execute("COMMIT")
+
+
+@known_issue("a transaction fails with 40001 if an earlier statement's file loses every copy")
+def test_p41_a_transaction_outlives_every_copy_of_what_it_has_written(tmp_path):
+    with stage(tmp_path, workers=2) as it:
+        commit_without_the_holder_of_an_earlier_write(it)
+        assert it.run("SELECT n FROM t") == [(1,)]
+
+
+def test_p41_a_transaction_that_has_lost_a_file_changes_nothing(tmp_path):
+    with stage(tmp_path, workers=2) as it:
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            commit_without_the_holder_of_an_earlier_write(it)
+        assert it.run("SELECT n FROM t") == []
