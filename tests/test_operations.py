@@ -7,6 +7,7 @@ import re
 import socket
 import ssl
 import subprocess
+import tempfile
 from pathlib import Path
 
 import psycopg
@@ -16,6 +17,7 @@ from prometheus_client.openmetrics.parser import text_string_to_metric_families
 from harness import paths
 from harness.cluster import Cluster, wait_until
 from harness.web import ask, log_in
+from tests.checker import network
 
 DEPLOY = paths.ROOT / "deploy"
 
@@ -45,11 +47,13 @@ class Deployment:
         self.tls.check_hostname = False
         self.tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
 
-    def start(self, role: str) -> subprocess.Popen:
+    def start(self, role: str, confined: bool = False) -> subprocess.Popen:
         unit = self._moved(f"pivotwell-{role}.service")
         command = [paths.PROGRAM, *re.search("^ExecStart=(.*)", unit, re.M)[1].split()[1:]]
         environment = os.environ | dict(re.findall(r"^Environment=(\w+)=(.*)", unit, re.M))
         environment |= {"PIVOTWELL_SLOTS": "2", "PIVOTWELL_MEMORY": "1GiB"}
+        if confined:
+            command = [*self._confinement(unit), *command[1:]]
         with (self.root / f"{role}.log").open("w") as log:
             process = subprocess.Popen(command, env=environment, stderr=log)
         self.stack.enter_context(process)
@@ -65,6 +69,25 @@ class Deployment:
 
     def log(self, role: str) -> list[dict]:
         return [json.loads(line) for line in (self.root / f"{role}.log").read_text().splitlines()]
+
+    def _confinement(self, unit: str) -> list:
+        """Runs the program with the user, the rights and the mounts that the unit asks for."""
+        asked = "User=pivotwell StateDirectory=pivotwell NoNewPrivileges=yes CapabilityBoundingSet="
+        assert {*asked.split(), "PrivateTmp=yes", "ProtectSystem=strict"} <= set(unit.splitlines())
+        state, program = self.root / "var/lib/pivotwell", self.root / "pivotwell"
+        state.mkdir(0o700, parents=True, exist_ok=True)
+        program.touch()
+        subprocess.run(["chown", "-R", "nobody", state, self.root / "etc"], check=True)
+        script = f"""set -e
+            mount --bind {paths.PROGRAM} {program}
+            mount --rbind {self.root} {self.root}
+            mount --bind {state} {state}
+            for mount in / {self.root}; do mount -o remount,bind,ro $mount; done
+            mount -t tmpfs tmp /tmp
+            cd /
+            exec setpriv --reuid=nobody --regid=$(id -g nobody) --clear-groups --no-new-privs \
+                --bounding-set=-all {program} "$@" """
+        return ["unshare", "--mount", "--propagation=private", "sh", "-c", script, "sh"]
 
     def _reserve(self) -> str:
         holder = self.stack.enter_context(socket.socket())
@@ -116,6 +139,31 @@ def test_the_example_deployment_runs_and_can_be_watched(tmp_path):
 
         assert set(logged("coordinator", joined)) == {"query began", "pivot", "query ended"}
         assert "an attempt failed" in logged("worker", failed)
+
+
+def test_the_nodes_work_within_what_their_units_allow():
+    """As far as `unshare` and `setpriv` can stand in for systemd. It needs root."""
+    network.require()
+    with contextlib.ExitStack() as stack:
+        root = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/var/tmp")))
+        root.chmod(0o755)
+        site = Deployment(root, stack)
+        (root / "data/n.csv").write_text("n\n1\n2\n")
+        (root / "data").chmod(0o777)
+        nodes = [site.start(role, confined=True) for role in ["coordinator", "worker"]]
+        wait_until(lambda: site.status(5435, "/ready") == 200, "the nodes")
+        url = f"postgresql://admin:secret@{site.address(5433)}/pivotwell?sslmode=require"
+        with psycopg.connect(url, autocommit=True) as connection:
+            connection.execute(
+                f"CREATE EXTERNAL TABLE e (n INT) STORED AS CSV LOCATION '{root}/data/'"
+            )
+            connection.execute("CREATE TABLE t WITH (copies = 1) AS SELECT n FROM e")
+            assert connection.execute("SELECT sum(n) FROM t JOIN e USING (n)").fetchone() == (3,)
+            with pytest.raises(psycopg.Error, match="read-only"):
+                connection.execute(f"COPY t TO '{root}/data/t.parquet'")
+        for node in reversed(nodes):
+            node.terminate()
+            assert node.wait(60) == 0
 
 
 def test_a_coordinator_without_workers_is_healthy_but_not_ready(own_cluster):
