@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import os
+import random
 import signal
 import statistics
 import subprocess
@@ -14,6 +15,7 @@ import psycopg
 import pyarrow
 import pytest
 
+from benchmarks import misestimates
 from harness import datasets, flight, paths
 from harness.cluster import Cluster, wait_until
 from harness.database import Database
@@ -151,6 +153,20 @@ def test_a19_tpcds_67_keeps_the_fifth_promise(tmp_path):
         best = min(seconds(), seconds(adaptive="off"))
         database.set_statistics(LIES["too_small"])
         assert seconds() <= 1.5 * best
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_the_fifth_promise_holds_while_a_worker_fails(tmp_path, fault):
+    """L2. It counts time, so it needs an idle machine."""
+    data, queries = datasets.dataset("tpch", 3), datasets.queries("tpch")
+    with (
+        Cluster(tmp_path, [data.folder], workers=6, slots=1) as cluster,
+        Database(cluster, data) as database,
+    ):
+        for name in [name for name in queries if name.startswith(("05", "09", "18", "21"))]:
+            ratio = misestimates.worst_ratio(database, queries[name], fault, 4, random.Random(1))
+            assert ratio <= misestimates.PROMISE, name
 
 
 def test_k44_the_activity_shows_a_failed_transaction(tmp_path):
