@@ -7,3 +7,5 @@
 **Fix.** The last statement of an implicit transaction runs again if nothing before it has made a change. The settings stay.
 
 **Tests.** `test_p24_…`, and `test_a_write_after_settings_is_not_failed_by_another`. **Cost.** None.
+
+**Second try.** A write that came after `CREATE TABLE` or before a `SELECT` in one text, or stood in a block, started over when it lost its file.

@@ -12,3 +12,6 @@ dropped. It failed with 58030.
 
 **Cost.** `stored_tables` has the table's name. A dropped table may be repaired in the second or two before it is
 purged.
+
+**Second try.** A `CREATE TABLE AS`, an export, a view, a cursor and a repeatable read each kept a replaced or dropped table while all four workers
+were emptied or retired in turn. So did a query whose table another coordinator replaced.

@@ -13,4 +13,4 @@ and a write that has lost a file starts over. One whose epoch was closed still f
 **Cost.** `coordinators` has a column `epoch`.
 
 **Second try.** `CREATE TABLE AS`, `OR REPLACE`, `COPY FROM`, an `INSERT` with keys and one in a block each started over when their holders were
-killed, emptied or lost together. What cannot is an earlier statement of a transaction, which is p41.
+emptied, alone or together. What cannot is an earlier statement of a transaction, which is p41.

@@ -15,3 +15,6 @@ sends its client on.
 
 **Tried.** Sending clients on whenever the lease cannot be renewed was dropped on paper. When the database is down for
 everybody, it would fail drivers that now just wait.
+
+**Second try.** The cut came before the query, in its middle and after its last row, for answers of no row, one row and an ordered one, with
+a login, with all workers emptied, and for two of three coordinators. The shell always went on, after 16 s at most.
