@@ -1151,7 +1151,6 @@ def test_f39_a_folder_gives_its_value_to_a_column_without_a_type(db, tmp_path):
     assert rows(db, "SELECT year FROM t ORDER BY 1") == [(2025,), (2026,)]
 
 
-@known_issue("among thousands of new files, SELECT * lacks a column that only an older one has")
 def test_g22_a_column_of_one_old_file_among_very_many_is_found(db, tmp_path):
     write(tmp_path / "first.parquet", id=[1])
     attach(db, tmp_path)
@@ -1160,6 +1159,31 @@ def test_g22_a_column_of_one_old_file_among_very_many_is_found(db, tmp_path):
     write(tmp_path / "2100a.parquet", id=[2], city=["Oslo"])
     os.utime(tmp_path / "2100a.parquet", (0, 0))
     assert rows(db, "SELECT * FROM t WHERE id = 2") == [(2, "Oslo")]
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        ("SELECT city FROM t WHERE id = 2", "Oslo"),
+        ("SELECT s FROM t WHERE id = 2", "{a: 1, b: 7}"),
+        ("SELECT count(*) FROM t NATURAL JOIN (VALUES (2, 'Rome')) v (id, city)", "0"),
+        ("CREATE TABLE s AS SELECT t.* FROM t; SELECT max(city) FROM s", "Oslo"),
+    ],
+)
+def test_g22_whatever_depends_on_the_columns_of_a_bucket_finds_them(
+    db, store, tmp_path, sql, expected
+):
+    location = f"s3://lake/{tmp_path.name}"
+    write(tmp_path / "first.parquet", id=[1], s=[{"a": 1}])
+    store.upload(tmp_path, location)
+    attach(db, f"{location}/")
+    write(tmp_path / "150a.parquet", id=[2], s=[{"a": 1, "b": 7}], city=["Oslo"])
+    store.upload(tmp_path, location)
+    for number in range(300):
+        os.link(tmp_path / "first.parquet", tmp_path / f"{number}.parquet")
+    (tmp_path / "150a.parquet").unlink()
+    store.upload(tmp_path, location)
+    assert db.pgconn.exec_(sql.encode()).get_value(0, 0) == expected.encode()
 
 
 @pytest.mark.parametrize(("value", "test"), [("infinity", "> '2263"), ("-infinity", "< '1600")])

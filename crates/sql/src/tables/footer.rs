@@ -1,9 +1,10 @@
 //! What Parquet files' footers say, cut down to what planning needs, and remembered between queries.
 //!
-//! A statement waits for a bounded number of footers, however many files there are. The other files
+//! A plan is made from a bounded number of footers, however many files there are. The other files
 //! are given a nominal count of rows, which the workers scale to the true one.
 
 use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::task::Poll;
@@ -60,13 +61,17 @@ pub struct Footer {
 
 /// Those of one table's files that have been read.
 #[derive(Default)]
-pub struct Footers(Mutex<HashMap<String, Arc<Footer>>>);
+pub struct Footers {
+    known: Mutex<HashMap<String, Arc<Footer>>>,
+    /// Fingerprints of the files whose footers were read for their columns, and not kept.
+    seen: Mutex<HashSet<u64>>,
+}
 
 impl Footers {
     /// The footers that are worth waiting for, of those of `files` that are not known.
     pub async fn read_new(&self, files: &[File], places: &Arc<Places>) -> Result<Vec<Arc<Footer>>> {
         let chosen = {
-            let known = self.0.lock();
+            let known = self.known.lock();
             let unknown: Vec<_> = files.iter().filter(|it| of(&known, it).is_none()).collect();
             worth_reading(unknown, files)
         };
@@ -75,7 +80,7 @@ impl Footers {
 
     /// Remembers the footers that were `read`, and gives each file its rows, in the same order.
     pub fn measure(&self, files: Vec<File>, read: Vec<Arc<Footer>>) -> Vec<ListedFile> {
-        let mut known = self.0.lock();
+        let mut known = self.known.lock();
         known.extend(read.into_iter().map(|footer| (footer.file.location.clone(), footer)));
         let footers: Vec<_> = files.iter().map(|file| of(&known, file).cloned()).collect();
         drop(known);
@@ -88,17 +93,36 @@ impl Footers {
     }
 
     pub fn add(&self, footers: Vec<Arc<Footer>>) {
-        self.0.lock().extend(footers.into_iter().map(|it| (it.file.location.clone(), it)));
+        self.known.lock().extend(footers.into_iter().map(|it| (it.file.location.clone(), it)));
+    }
+
+    /// Those that may have columns which their table lacks.
+    pub fn unseen<'a>(&self, files: impl Iterator<Item = &'a File>) -> Vec<&'a File> {
+        let (known, seen) = (self.known.lock(), self.seen.lock());
+        files.filter(|it| of(&known, it).is_none() && !seen.contains(&fingerprint(it))).collect()
+    }
+
+    pub fn note_seen(&self, footers: &[Arc<Footer>]) {
+        self.seen.lock().extend(footers.iter().map(|it| fingerprint(&it.file)));
     }
 
     /// Forgets the files that are not among `all`, once they are many.
     pub fn retain(&self, all: &[File]) {
-        let mut known = self.0.lock();
-        if known.len() > all.len() + all.len() / 8 {
+        let (mut known, mut seen) = (self.known.lock(), self.seen.lock());
+        let most = all.len() + all.len() / 8;
+        if known.len() > most {
             let all: HashSet<_> = all.iter().map(|file| &file.location).collect();
             known.retain(|location, _| all.contains(location));
         }
+        if seen.len() > most {
+            *seen = all.iter().map(fingerprint).filter(|it| seen.contains(it)).collect();
+        }
     }
+}
+
+fn fingerprint(file: &File) -> u64 {
+    let version = (&file.location, file.size.0, file.modified_ns, &file.tag);
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(version)
 }
 
 fn of<'a>(known: &'a HashMap<String, Arc<Footer>>, file: &File) -> Option<&'a Arc<Footer>> {

@@ -12,6 +12,7 @@ use pivotwell_catalog::{Catalog, Table};
 use pivotwell_protocol::{Error, Format, Result};
 
 use super::footer::Footer;
+use super::listing::Columns;
 use super::{Tables, schema};
 use crate::statistics;
 
@@ -77,7 +78,7 @@ impl Tables {
         let definition = &table.definition;
         let is_parquet = matches!(definition.format, Format::Parquet { .. });
         if is_parquet && !definition.declared && !definition.is_stored() {
-            drop(self.lister(table).select(table, &[&[]]).await);
+            drop(self.lister(table).select(table, &[&[]], Columns::All).await);
         }
     }
 }

@@ -16,10 +16,13 @@ use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
 use super::access::{Place, Places};
-use super::footer::Footers;
+use super::footer::{self, Footers};
 use super::growth::Growth;
 use super::search::{self, Search};
 use super::{csv, iceberg, keys, walk};
+
+/// So many are in memory while they are read only for their columns.
+const FOOTERS_AT_ONCE: usize = 1024;
 
 /// What one scan reads.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -38,6 +41,15 @@ pub enum Pruned {
     ToShare(f64),
 }
 
+/// Which of a table's columns a statement depends on.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Columns {
+    /// Some that the table has. So the footers of very many files can be left to the workers.
+    Known,
+    /// Also any that a file adds, as `*` does.
+    All,
+}
+
 /// What a coordinator keeps of one table from query to query. All of it only saves work.
 #[derive(Default)]
 pub struct Remembered {
@@ -47,6 +59,8 @@ pub struct Remembered {
     pub files: Mutex<Option<u64>>,
     /// Where one of its files was.
     some_file: Mutex<Option<String>>,
+    /// Held while footers are read for their columns, so that statements do not all read the same.
+    looking: tokio::sync::Mutex<()>,
 }
 
 /// One table, wherever it is.
@@ -59,7 +73,12 @@ pub struct Lister {
 
 impl Lister {
     /// For a table that is a folder. `scans` has the filters of each.
-    pub async fn select(&self, pinned: &Arc<Table>, scans: &[&[Expr]]) -> Result<Vec<Selection>> {
+    pub async fn select(
+        &self,
+        pinned: &Arc<Table>,
+        scans: &[&[Expr]],
+        columns: Columns,
+    ) -> Result<Vec<Selection>> {
         let table = &pinned.definition;
         if let Format::Csv(dialect) = &table.format {
             let files = Arc::new(csv::list(table, dialect, self).await?);
@@ -70,6 +89,9 @@ impl Lister {
         let read = self.remembered.footers.read_new(&files, &self.places).await?;
         self.growth.admit(pinned, &read).await?;
         let all = Arc::new(self.remembered.footers.measure(files, read));
+        if columns == Columns::All && !table.declared {
+            self.look_for_columns(pinned, &all).await?;
+        }
         let selections = search.scans.iter().map(|scan| match scan.positions() {
             none if none.is_empty() => Selection { files: all.clone(), pruned: Pruned::No },
             filters => {
@@ -80,6 +102,20 @@ impl Lister {
             }
         });
         Ok(selections.collect())
+    }
+
+    /// Has the table take up the columns of the files whose footers were not waited for.
+    async fn look_for_columns(&self, pinned: &Arc<Table>, files: &[ListedFile]) -> Result<()> {
+        let footers = &self.remembered.footers;
+        let unseen = footers.unseen(files.iter().map(|it| &*it.file));
+        for some in unseen.chunks(FOOTERS_AT_ONCE) {
+            let _turn = self.remembered.looking.lock().await;
+            let some = footers.unseen(some.iter().copied()).into_iter().cloned().collect();
+            let read = footer::read_all(some, &self.places).await?;
+            self.growth.admit(pinned, &read).await?;
+            footers.note_seen(&read);
+        }
+        Ok(())
     }
 
     /// In the order of their locations. It fails if the table has no files, wanted or not.

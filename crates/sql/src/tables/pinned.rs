@@ -15,7 +15,7 @@ use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::Format;
 
 use super::iceberg::Snapshot;
-use super::listing::{self, Lister, Selection};
+use super::listing::{self, Columns, Lister, Selection};
 use super::remote::RemoteFiles;
 use super::schema::DECLARED;
 use crate::program;
@@ -72,7 +72,7 @@ impl PinnedTable {
         }
         let mut selections = Vec::new();
         for (table, scans) in tables {
-            selections.push(table.select(scans));
+            selections.push(table.select(scans, Columns::Known));
         }
         try_join_all(selections).await
     }
@@ -99,11 +99,15 @@ impl PinnedTable {
     }
 
     /// The files for each of a query's scans, of which `scans` has the filters.
-    pub async fn select(&self, scans: &[&[Expr]]) -> pivotwell_protocol::Result<Vec<Selection>> {
+    pub(super) async fn select(
+        &self,
+        scans: &[&[Expr]],
+        columns: Columns,
+    ) -> pivotwell_protocol::Result<Vec<Selection>> {
         let selections = match &self.files {
             Files::Known(all) => Ok(vec![all.clone(); scans.len()]),
             Files::Remote(files) => return Ok(RemoteFiles::select_all(&[(files, scans)])?.concat()),
-            Files::InFolder(lister) => lister.select(&self.table, scans).await,
+            Files::InFolder(lister) => lister.select(&self.table, scans, columns).await,
             Files::InSnapshot(snapshot, lister) => {
                 let mut selections = Vec::new();
                 for filters in scans {

@@ -15,6 +15,7 @@
 mod filter;
 mod listings;
 mod server;
+mod wanted;
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -43,6 +44,8 @@ use serde::{Deserialize, Serialize};
 use self::filter::Filter;
 pub use self::listings::Listings;
 pub use self::server::{Sent, TableServer};
+use self::wanted::Wanted;
+use super::listing::Columns;
 use super::{PinnedTable, Selection};
 use crate::lower::Lowered;
 use crate::{program, system};
@@ -57,8 +60,7 @@ pub enum Question {
     PinFiles(TableDefinition),
     /// What has changed since, and whether the tables that were pinned last still have their names.
     Changes,
-    /// For each pinned table, the filters of each of its scans.
-    Select(Vec<(usize, Vec<Vec<Filter>>)>),
+    Select(Vec<Scans>),
     Grow(Vec<String>),
     Exists(String),
     Stored(String),
@@ -68,6 +70,14 @@ pub enum Question {
     SystemPage(String, QueryFilter),
     /// Answers [`Reply::Evaluate`].
     Evaluated(Result<SentBatch>),
+}
+
+/// Those of one pinned table.
+#[derive(Serialize, Deserialize)]
+pub struct Scans {
+    table: usize,
+    columns: Columns,
+    filters: Vec<Vec<Filter>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -122,6 +132,7 @@ struct Pin {
 pub(super) struct RemoteFiles {
     tables: RemoteTables,
     number: usize,
+    columns: Columns,
     pub binds_by_name: bool,
     pub for_program: Result<program::Table>,
     known: Option<Selection>,
@@ -229,8 +240,11 @@ impl RemoteTables {
             if names.is_empty() { vec![] } else { self.ask(Question::Pin(names))? };
         let keyed = pins.iter().filter(|pin| !pin.keys.is_empty());
         let keys = TableKeys(keyed.map(|pin| (pin.name.clone(), pin.keys.clone())).collect());
+        let wanted = Wanted::by(statements);
         for pin in pins {
-            public.register_table(pin.name.clone(), self.pinned(pin)?).map_err(to_error)?;
+            public
+                .register_table(pin.name.clone(), self.pinned(pin, &wanted)?)
+                .map_err(to_error)?;
         }
         let (database, databases) =
             (MemoryCatalogProvider::new(), MemoryCatalogProviderList::new());
@@ -244,17 +258,25 @@ impl RemoteTables {
     }
 
     pub(super) fn pin_files(&self, definition: TableDefinition) -> Result<Arc<PinnedTable>> {
-        self.pinned(self.ask(Question::PinFiles(definition))?)
+        self.pinned(self.ask(Question::PinFiles(definition))?, &Wanted::default())
     }
 
-    fn pinned(&self, pin: Pin) -> Result<Arc<PinnedTable>> {
+    fn pinned(&self, pin: Pin, wanted: &Wanted) -> Result<Arc<PinnedTable>> {
         let Pin { name, table, number, binds_by_name, for_program, files, .. } = pin;
         let mut tables = self.0.tables.lock();
         tables.extend(table.map(|table| (name.clone(), table)));
         let table = tables.get(&name).ok_or_else(|| Error::internal("a table was not sent"))?;
         let for_program = for_program.and_then(|it| it.decode().map_err(to_error));
-        let files =
-            RemoteFiles { tables: self.clone(), number, binds_by_name, for_program, known: files };
+        let columns =
+            if wanted.can_grow(&table.definition.schema) { Columns::All } else { Columns::Known };
+        let files = RemoteFiles {
+            tables: self.clone(),
+            number,
+            columns,
+            binds_by_name,
+            for_program,
+            known: files,
+        };
         Ok(Arc::new(PinnedTable::remote(table.clone(), files)))
     }
 
@@ -291,7 +313,11 @@ impl RemoteFiles {
             let scans = scans.iter().map(|filters| {
                 filters.iter().map(|filter| Filter::of(filter, &mut kept)).collect_vec()
             });
-            wanted.push((files.number, scans.collect()));
+            wanted.push(Scans {
+                table: files.number,
+                columns: files.columns,
+                filters: scans.collect(),
+            });
             link = Some(&files.tables);
         }
         let listed = link.map(|link| link.ask_with_filters(Question::Select(wanted), &kept));

@@ -15,6 +15,7 @@ use pivotwell_dialect::{parse, session_state, to_error};
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::Result;
 
+use super::listing::Columns;
 use super::{PinnedTable, Tables};
 
 pub struct Site {
@@ -103,7 +104,7 @@ impl Site {
 
     /// The files that a scan of all of the table reads.
     pub async fn files(&self, name: &str) -> Result<Arc<Vec<ListedFile>>> {
-        Ok(self.pin(name).await?.select(&[&[]]).await?.remove(0).files)
+        Ok(self.pin(name).await?.select(&[&[]], Columns::Known).await?.remove(0).files)
     }
 
     /// The answer to a query that needs no worker, one line a row.

@@ -18,7 +18,7 @@ use pivotwell_protocol::{Error, File, Identity, Result};
 use serde::Serialize;
 
 use super::filter::Filter;
-use super::{Changes, Link, Listings, Outline, Pin, Question, Reply, SentQuery};
+use super::{Changes, Link, Listings, Outline, Pin, Question, Reply, Scans, SentQuery};
 use crate::lower::Lowered;
 use crate::program::{Program, SentTable};
 use crate::system;
@@ -185,7 +185,7 @@ impl TableServer {
 
     async fn select(
         &mut self,
-        tables: Vec<(usize, Vec<Vec<Filter>>)>,
+        tables: Vec<Scans>,
         link: Link<Reply, Question>,
     ) -> Result<Vec<Vec<Selection>>> {
         // Listings ask from several threads, and one may go on after another has failed.
@@ -195,11 +195,12 @@ impl TableServer {
             shared.lock().as_ref().ok_or_else(Error::cancelled).and_then(|link| link(request))
         });
         let functions = self.tables.0.no_functions.clone();
-        let listing = tables.into_iter().map(async |(number, scans)| {
-            let table = self.pinned.get(number).ok_or_else(|| Error::internal("no such table"))?;
-            let mut scans = into_exprs(scans, &link, &functions)?;
+        let listing = tables.into_iter().map(async |Scans { table, columns, filters }| {
+            let table = self.pinned.get(table).ok_or_else(|| Error::internal("no such table"))?;
+            let mut scans = into_exprs(filters, &link, &functions)?;
             scans.extend(self.listings.is_some().then(Vec::new));
-            let mut selected = table.select(&scans.iter().map(Vec::as_slice).collect_vec()).await?;
+            let scans = scans.iter().map(Vec::as_slice).collect_vec();
+            let mut selected = table.select(&scans, columns).await?;
             if let Some(listings) = &self.listings
                 && let Some(all) = selected.pop()
             {

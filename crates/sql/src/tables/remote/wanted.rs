@@ -1,0 +1,96 @@
+//! Whether a statement's answer would show a column, or a field, that its table has yet to gain.
+
+use std::collections::HashSet;
+use std::ops::ControlFlow;
+
+use arrow::datatypes::{DataType, Schema};
+use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast::{
+    Expr, JoinConstraint, JoinOperator, Select, SelectFlavor, SelectItem, TableAlias, TableFactor,
+    TableWithJoins, Visit, Visitor,
+};
+use pivotwell_dialect::folded;
+
+/// What some statements take of their tables. It errs towards more.
+#[derive(Default)]
+pub(super) struct Wanted {
+    /// There is a `*`, or something else that takes columns without their names.
+    is_all: bool,
+    names: HashSet<String>,
+}
+
+impl Wanted {
+    pub fn by(statements: &[Statement]) -> Self {
+        let mut wanted = Self::default();
+        for statement in statements {
+            if let Statement::Statement(statement) = statement {
+                wanted.is_all |= statement.visit(&mut wanted).is_break();
+            }
+        }
+        wanted
+    }
+
+    pub fn can_grow(&self, columns: &Schema) -> bool {
+        let mut named = columns.fields().iter().filter(|it| self.names.contains(it.name()));
+        self.is_all || named.any(|column| can_grow(column.data_type()))
+    }
+}
+
+fn can_grow(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Null | DataType::Struct(_) => true,
+        DataType::List(inner) | DataType::Map(inner, _) => can_grow(inner.data_type()),
+        _ => false,
+    }
+}
+
+fn has_natural_join(tables: &TableWithJoins) -> bool {
+    use JoinOperator::*;
+    tables.joins.iter().any(|join| match &join.join_operator {
+        Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on)
+        | FullOuter(on) | LeftSemi(on) | RightSemi(on) | LeftAnti(on) | RightAnti(on) => {
+            *on == JoinConstraint::Natural
+        }
+        _ => false,
+    })
+}
+
+fn break_if(takes_all: bool) -> ControlFlow<()> {
+    if takes_all { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+}
+
+/// It breaks off where all columns are taken.
+impl Visitor for Wanted {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        let is_star = |item: &SelectItem| {
+            matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..))
+        };
+        break_if(
+            select.flavor == SelectFlavor::FromFirstNoSelect
+                || select.projection.iter().any(is_star)
+                || select.from.iter().any(has_natural_join),
+        )
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<()> {
+        let renames = |alias: &Option<TableAlias>| alias.iter().any(|it| !it.columns.is_empty());
+        break_if(match table {
+            TableFactor::Table { alias, args: None, .. } => renames(alias),
+            TableFactor::NestedJoin { table_with_joins, alias } => {
+                renames(alias) || has_natural_join(table_with_joins)
+            }
+            _ => false,
+        })
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        match expr {
+            Expr::Identifier(name) => self.names.extend([folded(name)]),
+            Expr::CompoundIdentifier(path) => self.names.extend(path.iter().map(folded)),
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+}
