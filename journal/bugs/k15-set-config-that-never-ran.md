@@ -12,6 +12,7 @@ folded, and counts only if the statement runs and yields a row.
 
 **Cost.** Anywhere else in a query that reads a table, the call is refused with 0A000.
 
-**Second try.** 29 statements with a call that runs or does not were held against PostgreSQL. That found k51. Two others
-still differ: a cursor's call counts from `DECLARE`, where its query starts, and one whose rows are all skipped by
-`OFFSET` does not count.
+**Second try.** 29 statements with a call that runs or does not were held against PostgreSQL. That found k51, and two more
+that are fixed since. A cursor's call counted from `DECLARE`, and now does from its first `FETCH`. In a query of workers, one whose rows
+were all skipped by `OFFSET` did not count, so it is refused there. A portal that is only bound no longer makes its call either.
+The tests are in `tests/bugs/test_drivers.py`.

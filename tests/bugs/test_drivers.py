@@ -272,3 +272,43 @@ def test_k55_a_fetch_moves_its_cursor_however_little_of_it_is_read(cluster, coun
             return [tuple(row) for row in await connection.fetch("FETCH 1 FROM c")]
 
     assert with_asyncpg(cluster, work) == after
+
+
+@pytest.mark.parametrize("rows", ["", "FROM t"])
+def test_k15_a_cursor_calls_set_config_when_it_is_fetched_from(db, rows):
+    call = f"SELECT set_config('application_name', 'called', false) {rows}"
+    for sql, name in [(f"BEGIN; DECLARE c CURSOR FOR {call}", ""), ("FETCH 1 c", "called")]:
+        db.execute(sql)
+        assert db.execute("SHOW application_name").fetchall() == [(name,)]
+
+
+def test_k15_set_config_is_not_lost_with_the_rows_that_are_skipped(db):
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        db.execute("SELECT set_config('application_name', 'called', false) FROM t OFFSET 1")
+
+
+def test_k15_a_portal_that_is_only_bound_sets_nothing(cluster, db):
+    async def work(connection):
+        async with connection.transaction():
+            await connection.cursor("SELECT set_config('application_name', 'called', false) FROM t")
+            return await connection.fetchval("SHOW application_name")
+
+    assert with_asyncpg(cluster, work) == ""
+
+
+def test_k17_a_portal_has_the_catalog_of_when_it_was_bound(cluster, db):
+    async def work(connection):
+        async with connection.transaction():
+            cursor = await connection.cursor("SELECT 1 FROM pg_tables WHERE tablename = 'later'")
+            await connection.execute("CREATE TABLE later (a INT)")
+            rows = await cursor.fetch(10)
+            await connection.execute("DROP TABLE later")
+            return rows
+
+    assert with_asyncpg(cluster, work) == []
+
+
+def test_k57_a_list_of_lists_can_be_bound_over_flight(cluster):
+    with over_flight(cluster) as connection:
+        for lists in ([[1, 2], [3, None]], [[1], [], None, [2, 3]]):
+            assert ask(connection, "SELECT $1", pa.array([lists])) == [(lists,)]

@@ -359,7 +359,11 @@ impl Session {
                 answer.tie_to(self.origin());
                 self.cursors_declared += 1;
                 let (number, outlives_transaction) = (self.cursors_declared, hold);
-                self.cursors.insert(name, Cursor { answer, number, outlives_transaction, _charge });
+                let assignments = Vec::new();
+                self.cursors.insert(
+                    name,
+                    Cursor { answer, number, outlives_transaction, assignments, _charge },
+                );
                 "DECLARE CURSOR"
             }
             Command::Close(name) => {

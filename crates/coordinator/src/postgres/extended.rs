@@ -155,7 +155,8 @@ impl Connection {
             since: self.session.savepoints_made(),
         };
         self.close_portal(&name).await;
-        if matches!(&portal.state, PortalState::Bound(it, _) if self.session.scans_tables(it)) {
+        if matches!(&portal.state, PortalState::Bound(it, _) if self.session.scans_tables(it, !name.is_empty()))
+        {
             self.session.begin_statement();
             self.open(&mut portal, false).await?;
         }

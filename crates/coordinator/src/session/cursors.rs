@@ -3,6 +3,7 @@
 
 use pivotwell_protocol::{Error, Result, SqlState};
 
+use super::pg_catalog::Assignment;
 use super::transaction::no_transaction;
 use super::{Answer, Charge, Session};
 
@@ -11,6 +12,8 @@ pub struct Cursor {
     /// Among those of its session, from 1. Its name may have been another's.
     pub number: u64,
     pub outlives_transaction: bool,
+    /// What its query has asked of `set_config`, until it is first fetched from.
+    pub assignments: Vec<Assignment>,
     pub _charge: Charge,
 }
 

@@ -28,7 +28,7 @@ use datafusion::execution::{FunctionRegistry, SessionState};
 use pivotwell_dialect::{CATALOG, to_error};
 use pivotwell_protocol::{Error, Result};
 
-pub use self::functions::SET_CONFIG;
+pub use self::functions::{SET_CONFIG, acts};
 pub use self::rewrite::{Named, fold_settings, rewrite};
 use self::snapshot::Snapshot;
 pub use self::snapshot::{Assignment, Viewer};

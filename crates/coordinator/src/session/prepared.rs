@@ -86,12 +86,14 @@ impl Session {
     }
 
     /// Whether it is a query whose rows are those of the tables at its start, and no more than that.
-    pub fn scans_tables(&self, statement: &Statement) -> bool {
+    /// The catalog counts only for a portal that `may_wait`, since a sandbox would wait with it.
+    pub fn scans_tables(&self, statement: &Statement, may_wait: bool) -> bool {
         match &statement.command {
-            Command::Query(place) => *place == Place::Cluster,
-            Command::Execute { name, .. } => {
-                self.prepared.get(name).is_some_and(|(it, _)| self.scans_tables(&it.query))
-            }
+            Command::Query(place) => !statement.may_act && (may_wait || *place == Place::Cluster),
+            Command::Execute { name, .. } => self
+                .prepared
+                .get(name)
+                .is_some_and(|(it, _)| self.scans_tables(&it.query, may_wait)),
             _ => false,
         }
     }

@@ -34,6 +34,8 @@ pub struct Statement {
     pub(super) offset: Option<u32>,
     pub(super) command: Command,
     parameter_count: usize,
+    /// Whether it names a function that acts, such as `set_config`.
+    pub(super) may_act: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -131,7 +133,15 @@ impl Statement {
         });
         let is_own = !matches!(command, Command::Prepare { .. });
         let parameter_count = indexes.max().filter(|_| is_own).map_or(0, |last| last + 1);
-        Self { text: piece.text.into(), offset: Some(piece.offset), command, parameter_count }
+        let acts = |it: &Token| matches!(it, Token::Word(word) if pg_catalog::acts(&word.value));
+        let may_act = piece.tokens.iter().any(acts);
+        Self {
+            text: piece.text.into(),
+            offset: Some(piece.offset),
+            command,
+            parameter_count,
+            may_act,
+        }
     }
 
     /// For where the client did not write it.
@@ -156,12 +166,13 @@ impl Statement {
                 offset: None,
                 command,
                 parameter_count: 0,
+                may_act: false,
             });
         }
         if let Some(command) = users::parse(&piece.tokens)? {
             // Its text may hold a password.
             let (text, command) = (command.tag().into(), Command::Users(command));
-            return Ok(Self { text, offset: None, command, parameter_count: 0 });
+            return Ok(Self { text, offset: None, command, parameter_count: 0, may_act: false });
         }
         let command = match utility::parse(&piece)? {
             Some(command) => command,

@@ -366,13 +366,25 @@ impl Session {
         mut outcome: Outcome,
     ) -> Result<Outcome> {
         let mut assignments = std::mem::take(&mut *self.assignments.lock());
+        let mut cursor = match command {
+            Command::Declare { name, .. } | Command::Fetch { name, count: 1.., .. } => {
+                self.cursors.get_mut(name)
+            }
+            _ => None,
+        };
         if assignments.iter().any(|it| it.if_any_row) {
-            let has_a_row = match &mut outcome {
-                Outcome::Rows(answer) => answer.has_a_row().await?,
-                Outcome::Done(_) => self.unrecorded.as_ref().is_some_and(|it| it.rows.0 > 0),
+            let has_a_row = match (&mut outcome, &mut cursor) {
+                (Outcome::Rows(answer), _) | (_, Some(Cursor { answer, .. })) => {
+                    answer.has_a_row().await?
+                }
+                _ => self.unrecorded.as_ref().is_some_and(|it| it.rows.0 > 0),
             };
             let runs = !matches!(command, Command::Explain { analyze: false, .. });
             assignments.retain(|it| !it.if_any_row || has_a_row && runs);
+        }
+        // `DECLARE` leaves its calls to the first `FETCH`, which has none of its own.
+        if let Some(cursor) = cursor {
+            std::mem::swap(&mut assignments, &mut cursor.assignments);
         }
         for Assignment { name, value, local, .. } in assignments {
             self.set(&name, value, local)?;

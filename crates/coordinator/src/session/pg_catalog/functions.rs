@@ -152,6 +152,12 @@ pub fn names() -> impl Iterator<Item = &'static str> {
     FUNCTIONS.iter().map(|function| function.name)
 }
 
+/// Whether a call of this name changes something.
+pub fn acts(name: &str) -> bool {
+    let signals = FUNCTIONS.iter().filter(|it| matches!(it.kernel, Kernel::Signal(_)));
+    signals.map(|it| it.name).chain([SET_CONFIG]).any(|it| it.eq_ignore_ascii_case(name))
+}
+
 fn nothing(_: &Call) -> Result<Option<String>> {
     Ok(None)
 }

@@ -8,8 +8,8 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    DataType, Expr, Ident, ObjectName, Query, SelectItem, SetExpr, TableFactor, Value, VisitMut,
-    VisitorMut, visit_relations,
+    DataType, Expr, Ident, LimitClause, ObjectName, Query, SelectItem, SetExpr, TableFactor, Value,
+    VisitMut, VisitorMut, visit_relations,
 };
 use pivotwell_dialect::{assume_empty, call, folded, item_name, table_name};
 
@@ -57,7 +57,11 @@ pub fn fold_settings(query: &mut Query) {
             _ => false,
         }
     }
+    // The rows that are skipped would call it too.
+    let skips =
+        matches!(&query.limit_clause, Some(LimitClause::LimitOffset { offset: Some(_), .. }));
     match query.body.as_mut() {
+        _ if skips => {}
         SetExpr::Values(values) => {
             values.rows.iter_mut().flat_map(|row| row.iter_mut()).for_each(|cell| _ = fold(cell))
         }
