@@ -1,11 +1,17 @@
-# k56: a parameter of no stated type is refused in a few places (open)
+# k56: a parameter of no stated type was refused in a few places
 
-**How it showed.** `array_cat($1, tags)`, `+$1`, `coalesce` beside a `uuid` or a `bytea`, and a NULL in `$1 || $2` are
-errors, where PostgreSQL finds a type. A cast helps. `date($1)` reads a date, where PostgreSQL reads an instant, as it does
-with a quoted constant. This is what k45 left.
+**How it showed.** `array_cat($1, tags)`, `+$1`, and a NULL in `$1 || $2` or beside a `time` were errors. So were
+`generate_series($1::timestamp, $2, $3)` and a percentile of `$1::float8[]`, once they were described. Two answers were wrong.
+`date($1)` dropped an offset, where PostgreSQL reads an instant. And `jsonb || $1` was described with a text, and appended it.
+This is what k45 left.
 
 **Cause.** DataFusion's planner refuses an operand of no type there, be it a placeholder or NULL, before our typing sees it.
 
-**Tried.** A rule for `array_cat` in `typing/parameters.rs`, which is not reached for that reason.
+**Fix.** Where PostgreSQL prefers one type, the placeholder is cast to it before the query is typed. `array_cat` with a constant
+is spelled `||`, and so takes a quoted one too. A NULL beside `||` is a text. `jsonb || $1` is refused, as it is with a constant.
 
-**Test.** `test_k56_…` in `tests/bugs/test_parameters.py`, expected to fail.
+**Tests.** `test_k56_…` in `tests/bugs/test_parameters.py`.
+
+**Cost.** asyncpg must pass `date($1)` an instant, as in PostgreSQL.
+
+**Tried before.** A rule for `array_cat` in `typing/parameters.rs`, which was not reached.

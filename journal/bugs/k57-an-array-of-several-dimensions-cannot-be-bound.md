@@ -1,10 +1,13 @@
-# k57: an array of several dimensions cannot be bound (open)
+# k57: an array of several dimensions could not be bound
 
-**How it showed.** `{{1,2},{3,4}}` is refused with 22P02, as text and in binary.
+**How it showed.** `{{1,2},{3,4}}` was refused with 22P02, as text and in binary. Flight SQL refused a list of lists. A NULL
+that was bound as an `int[]` could not be stored in an `int[][]`.
 
-**Cause.** PostgreSQL's type of an array does not say how many dimensions it has, and ours does. So such a value would not
-have the type that its statement was described with.
+**Cause.** PostgreSQL's type of an array does not say how many dimensions it has, and ours does.
 
-**Fix.** Not tried.
+**Fix.** The value says it. It is bound as the `ARRAY` of arrays that it would be written as. A client is told the same type
+for any number of dimensions, so its description holds. An array that is NULL or empty fits a column of any.
 
-**Test.** `test_k57_…` in `tests/bugs/test_parameters.py`, expected to fail.
+**Tests.** `test_k57_…` in `tests/bugs/test_parameters.py` and `test_drivers.py`, and `tests/clients/Edges.java`.
+
+**Cost.** None. As with a constant, two subscripts need a cast to `int[][]`, and a column takes only its own number of dimensions.

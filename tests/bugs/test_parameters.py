@@ -1,9 +1,12 @@
 """Parameters, bound in every way, against a real PostgreSQL."""
 
+import asyncio
 import contextlib
+import datetime as dt
 from decimal import Decimal
 
 import adbc_driver_flightsql.dbapi as adbc
+import asyncpg
 import psycopg
 import pyarrow
 import pyarrow.parquet
@@ -11,7 +14,6 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.postgres import Postgres
-from tests.bugs import known_issue
 
 TABLE = """
 CREATE TABLE r (id INT, small SMALLINT, big BIGINT, kg REAL, km FLOAT8, price NUMERIC(10, 2),
@@ -191,20 +193,144 @@ def test_k54_a_cast_types_a_parameter_in_a_query_of_what_we_never_have(both):
         assert [described.param_type(at) for at in range(2)] == [23, 16]
 
 
-@known_issue("a parameter of no stated type is refused in `array_cat` and after `+`", strict=False)
 @pytest.mark.parametrize(
-    "case", [("SELECT array_cat($1, tags) FROM r", "{z}"), ("SELECT +$1", "1.5")], ids=repr
+    "case",
+    [
+        ("SELECT array_cat($1, tags), array_cat(ARRAY[day], $2) FROM r", "{z}", "{2021-01-01}"),
+        ("SELECT +$1", "1.5"),
+        ("SELECT date($1)", "2020-01-02 23:00-05"),
+        ("SELECT g FROM generate_series($1::timestamp, $2, $3) g", NOON, "2020-01-03", "6 hours"),
+        ("SELECT percentile_disc($1::float8[]) WITHIN GROUP (ORDER BY id) FROM r", "{0.5,1}"),
+    ],
+    ids=repr,
 )
 def test_k56_a_parameter_has_its_type_in_the_rarest_places(both, case):
     check_place(both, case)
 
 
-@known_issue("an array of several dimensions cannot be bound as a parameter", strict=False)
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT $1 || $2",
+        "SELECT at::time || $1, $2 || ok FROM r",
+        "SELECT array_cat($1, $2 || tags) FROM r",
+    ],
+)
+def test_k56_a_null_of_no_type_can_be_appended(both, sql):
+    ours, expected = (rows_of(it.pgconn.exec_params(sql.encode(), [None, None])) for it in both)
+    assert ours == expected
+
+
+def test_k56_a_parameter_is_not_appended_to_jsonb_as_text(both):
+    link = both[0].pgconn
+    link.prepare(b"", b"SELECT '[1]'::jsonb || $1")
+    assert link.describe_prepared(b"").error_message
+
+
 def test_k57_an_array_of_two_dimensions_can_be_bound(both):
     assert both[0].execute("SELECT cardinality(%s)", [[[1, 2], [3, 4]]]).fetchall() == [(4,)]
 
 
-def check_place(both, case: tuple[str, ...]) -> None:
+@pytest.mark.parametrize(
+    "case",
+    [
+        ("SELECT $1::int[], cardinality($1), array_dims($1)", "{{1,2},{3,NULL}}"),
+        ("SELECT id FROM r WHERE id = ANY($1)", "{{{1}},{{3}}}"),
+        ("SELECT unnest($1::text[])", '{{a,NULL},{"{",","}}'),
+        ("SELECT $1::bytea[], $2::date[]", "{{a},{b}}", "{{NULL},{2020-01-01}}"),
+    ],
+    ids=repr,
+)
+def test_k57_an_array_of_several_dimensions_is_that_of_its_constant(both, case):
+    sql, *texts = (it.encode() for it in case)
+    link = both[1].pgconn
+    link.prepare(b"", sql)
+    oids = [link.describe_prepared(b"").param_type(at) for at in range(len(texts))]
+    binaries = [
+        link.exec_params(b"SELECT $1", [text], [oid], result_format=1).get_value(0, 0)
+        for text, oid in zip(texts, oids, strict=True)
+    ]
+    for values, form in [(texts, 0), (binaries, 1)]:
+        for types in (None, oids):
+            bound = (sql, values, types, [form] * len(values))
+            ours, expected = (rows_of(it.pgconn.exec_params(*bound)) for it in both)
+            assert ours == expected, bound
+
+
+def test_k57_an_array_of_two_dimensions_is_stored(both):
+    for connection in both:
+        connection.execute("DROP TABLE IF EXISTS e; CREATE TABLE e (n INT, x INT[][])")
+        for n, text in enumerate([b"{{1,2},{3,4}}", b"{}", None]):
+            sql = f"INSERT INTO e VALUES ({n}, $1)".encode()
+            assert not connection.pgconn.exec_params(sql, [text], [1007]).error_message
+    stored, expected = (rows_of(it.pgconn.exec_(b"SELECT * FROM e")) for it in both)
+    assert stored == expected
+
+
+@pytest.mark.parametrize("text", ["{{1},{2,3}}", "{{1},2}", "{{{{{{{1}}}}}}}"])
+def test_k57_an_array_whose_dimensions_disagree_is_refused(both, text):
+    for connection in both:
+        assert connection.pgconn.exec_params(b"SELECT $1", [text.encode()], [1007]).error_message
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        ("SELECT id FROM r WHERE at >= $1 AND at < $1 + interval '1 hour'", "2020-01-02 02:30"),
+        ("SELECT id FROM r WHERE at >= $1 AND at < $1 + $2 AND id < $3", NOON, "1 day", "3"),
+        ("SELECT id FROM r WHERE cardinality($1::int[]) > 0 AND id <= array_length($1, 1)", "{7}"),
+        ("SELECT tags = $1, unnest($1) FROM r", "{a}"),
+        ("SELECT id FROM r WHERE at >= $1 AND $2 > $1", NOON, "2020-1-3"),
+    ],
+    ids=repr,
+)
+def test_k58_a_later_use_of_a_parameter_has_the_type_of_its_first(both, case):
+    check_place(both, case)
+
+
+@pytest.mark.parametrize("column", ["day", "at", "at::timestamptz"])
+@pytest.mark.parametrize("value", ["infinity", "-infinity"])
+def test_k59_a_date_or_a_time_is_compared_with_infinity(both, column, value):
+    tests = "{0} < $1, $1 <= {0}, {0} = $1, $1 <> {0}, {0} > $1::timestamp, $1 IS NULL, "
+    tests += "{0} BETWEEN $1 AND '2021-01-01', {0} NOT BETWEEN '2020-01-01' AND $1"
+    check_place(both, (f"SELECT id, {tests.format(column)} FROM r", value), in_sql=False)
+
+
+def test_k59_asyncpg_sends_the_ends_of_time_as_an_open_range(cluster, both):
+    async def count():
+        connection = await asyncpg.connect(cluster.url)
+        ends = [dt.date.min, dt.date.max, dt.datetime.min, dt.datetime.max]
+        try:
+            with pytest.raises(asyncpg.FeatureNotSupportedError):
+                await connection.execute("INSERT INTO r (day) VALUES ($1)", dt.date.max)
+            sql = "SELECT count(*) FROM r WHERE day BETWEEN $1 AND $2 AND at > $3 AND at < $4"
+            return await connection.fetchval(sql, *ends)
+        finally:
+            await connection.close()
+
+    assert asyncio.run(count()) == 2
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        ("SELECT power(price, $1), power($2, price), div($3, $4) FROM r", "2", "4", "7.5", "2"),
+        ("SELECT gcd(price, $1), lcm($2, price) FROM r", "0.25", "1.5"),
+        (
+            "SELECT $1 = ANY(l), array_position(l, $2), array_remove(l, $3) "
+            "FROM (SELECT ARRAY[avg(id)] AS l FROM r) s",
+            "2",
+            "2.0",
+            "1.5",
+        ),
+    ],
+    ids=repr,
+)
+def test_k60_a_parameter_beside_a_numeric_argument_is_one(both, case):
+    check_place(both, case)
+
+
+def check_place(both, case: tuple[str, ...], in_sql: bool = True) -> None:
     sql, *values = (it.encode() for it in case)
 
     def outcomes(link) -> dict:
@@ -216,7 +342,8 @@ def check_place(both, case: tuple[str, ...]) -> None:
             "types": [described.param_type(at) for at in range(described.nparams)],
             "described": rows_of(link.exec_prepared(b"described", values)),
             "at once": rows_of(link.exec_params(sql, values)),
-            "in SQL": rows_of(link.exec_(b"EXECUTE written('" + b"', '".join(values) + b"')")),
+            "in SQL": in_sql
+            and rows_of(link.exec_(b"EXECUTE written('" + b"', '".join(values) + b"')")),
         }
 
     ours, expected = (outcomes(connection.pgconn) for connection in both)

@@ -1,9 +1,12 @@
 """The PostgreSQL JDBC driver. `Jdbc.java` uses it, and prints what it learns."""
 
+import contextlib
 import subprocess
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from harness import maven
+from harness.postgres import Postgres
 
 
 def test_metadata_parameters_and_fetch_size(small, view):
@@ -49,3 +52,21 @@ def test_k53_the_driver_rounds_no_numeric_to_an_earlier_scale(small):
     command = ["java", "-Xmx256m", "-cp", driver, Path(__file__).with_name("Scales.java"), url]
     ended = subprocess.run(command, capture_output=True, text=True)
     assert ended.stdout.split() == ["1.5"] * 16 + ["1.125"] * 16, ended.stderr
+
+
+def test_edge_values_are_stored_found_and_read_as_in_postgres(small):
+    driver = maven.jar("org.postgresql:postgresql:42.7.13")
+    java = ["java", "-Xmx256m", "-Duser.timezone=Europe/Berlin", "-cp", driver]
+
+    def printed(address: str, database: str, user: str) -> list[bytes]:
+        url = f"jdbc:postgresql://{address}/{database}?user={user}&prepareThreshold=2"
+        ended = subprocess.run(
+            [*java, Path(__file__).with_name("Edges.java"), url], capture_output=True
+        )
+        assert ended.returncode == 0, ended.stderr
+        return ended.stdout.splitlines()
+
+    with contextlib.closing(Postgres()) as server:
+        url = urlsplit(server.url)
+        expected = printed(f"{url.hostname}:{url.port}", url.path[1:], url.username)
+    assert printed(small.cluster.addresses["sql"], "pivotwell", "analyst") == expected

@@ -67,7 +67,10 @@ pub use parse::{parse, tokenize, tokens_until_error};
 pub use plan::plan;
 pub use sampling::split_sample;
 pub use session::{CATALOG, SCHEMA, session_state};
-pub use syntax::{beyond_decimals, call, macro_names, name_with_queries_in, yields_rows};
+pub use syntax::{
+    MOST_DIMENSIONS, beyond_decimals, call, inner_arrays, macro_names, name_with_queries_in,
+    without_dimensions, yields_rows,
+};
 pub use typing::{ParameterTypes, field_has_spellings, input_schema, with_own_spaces, with_spaces};
 pub use views::{
     Definition, Relations, SealedViews, StoredView, UsedViews, relations_of_view, table_name,

@@ -21,9 +21,10 @@ use datafusion::sql::sqlparser::ast::{
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
+pub use self::arrays::without_dimensions;
 pub use self::exprs::{beyond_decimals, call};
 pub use self::hooks::Hooks;
-pub use self::macros::macro_names;
+pub use self::macros::{MOST_DIMENSIONS, inner_arrays, macro_names};
 pub use self::select_list::yields_rows;
 pub use self::tables::{SeriesColumn, all_of, list_name, typed_series};
 pub use self::with_names::{

@@ -68,6 +68,9 @@ fn check(data_type: &DataType) -> Result<()> {
         Null | Utf8View | BinaryView => Ok(()),
         Dictionary(_, values) if is_plain(values) => Ok(()),
         List(element) | LargeList(element) if is_plain(element.data_type()) => Ok(()),
+        List(inner) | LargeList(inner) if matches!(inner.data_type(), List(_) | LargeList(_)) => {
+            check(inner.data_type())
+        }
         // As Python's `[]` is.
         List(element) if element.data_type().is_null() => Ok(()),
         other if is_plain(other) => Ok(()),
@@ -97,7 +100,10 @@ fn declared(data_type: &DataType) -> Option<DataType> {
         DataType::Null => None,
         DataType::Float16 => Some(DataType::Float32),
         DataType::Dictionary(_, values) => declared(values),
-        DataType::LargeList(element) => Some(DataType::List(element.clone())),
+        DataType::List(element) | DataType::LargeList(element) => {
+            let element = declared(element.data_type()).unwrap_or(DataType::Null);
+            Some(DataType::new_list(element, true))
+        }
         other => Some(other.clone()),
     }
 }

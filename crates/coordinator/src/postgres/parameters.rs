@@ -5,7 +5,7 @@ use pgwire::api::Type;
 use pivotwell_calendar::{Zone, print};
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::types::{EPOCH_DAYS, Format, MICROS_PER_DAY, array_element, arrow_type};
+use super::types::{EPOCH_DAYS, Format, MICROS_PER_DAY, array_element, arrow_type, type_size};
 use super::wire::check_text;
 use super::{numeric, text};
 use crate::session::{Parameter, Value};
@@ -63,6 +63,11 @@ fn from_binary(postgres: &Type, mut bytes: &[u8]) -> Option<Value> {
         Type::OID => text::integer(bytes.try_get_u32().ok()?, &mut out),
         Type::FLOAT4 => text::float(bytes.try_get_f32().ok()?, 1e6, &mut out),
         Type::FLOAT8 => text::float(bytes.try_get_f64().ok()?, 1e15, &mut out),
+        Type::DATE | Type::TIMESTAMP | Type::TIMESTAMPTZ
+            if let Some(text) = infinity(postgres, bytes) =>
+        {
+            return Some(Value::Text(text.into()));
+        }
         Type::DATE => print::date(i64::from(bytes.try_get_i32().ok()?) + EPOCH_DAYS, &mut out),
         Type::TIME => print::time(bytes.try_get_u64().ok()?, &mut out),
         Type::TIMESTAMP | Type::TIMESTAMPTZ => {
@@ -83,21 +88,41 @@ fn from_binary(postgres: &Type, mut bytes: &[u8]) -> Option<Value> {
     String::from_utf8(out).ok().filter(|_| bytes.is_empty()).map(Value::Text)
 }
 
+/// A date or a timestamp is infinite if it has the greatest or the least number.
+fn infinity(postgres: &Type, bytes: &[u8]) -> Option<&'static str> {
+    let (first, rest) =
+        bytes.split_first().filter(|_| bytes.len() == type_size(postgres) as usize)?;
+    match first {
+        0x7f if rest.iter().all(|it| *it == 0xff) => Some("infinity"),
+        0x80 if rest.iter().all(|it| *it == 0) => Some("-infinity"),
+        _ => None,
+    }
+}
+
 fn list_from_binary(element: &Type, mut bytes: &[u8]) -> Option<Value> {
-    let mut word = || bytes.try_get_i32().ok();
+    let mut word = || usize::try_from(bytes.try_get_i32().ok()?).ok();
     let (dimensions, _has_nulls, _element_type) = (word()?, word()?, word()?);
-    let (count, lower_bound) = match dimensions {
-        0 => (0, 1),
-        1 => (word()?, word()?),
-        _ => return None,
-    };
-    // Every array here counts from 1. Some drivers write 0 for no reason.
-    if !matches!(lower_bound, 0 | 1) {
+    if dimensions > pivotwell_dialect::MOST_DIMENSIONS {
         return None;
     }
-    let elements = (0..count).map(|_| match usize::try_from(bytes.try_get_i32().ok()?) {
-        Ok(length) => from_binary(element, bytes.split_off(..length)?),
-        Err(_) => Some(Value::Null),
-    });
-    elements.collect::<Option<_>>().map(Value::List)
+    // Every array here counts from 1. Some drivers write 0 for no reason.
+    let extent = |_| word().zip(word().filter(|lower_bound| *lower_bound <= 1)).map(|it| it.0);
+    let extents: Vec<_> = (0..dimensions).map(extent).collect::<Option<_>>()?;
+    let list = match extents.is_empty() || extents.contains(&0) {
+        true => Value::List(Vec::new()),
+        false => items_from_binary(element, &extents, &mut bytes)?,
+    };
+    bytes.is_empty().then_some(list)
+}
+
+/// One element, if there are no `extents` left.
+fn items_from_binary(element: &Type, extents: &[usize], bytes: &mut &[u8]) -> Option<Value> {
+    let Some((count, inner)) = extents.split_first() else {
+        return match usize::try_from(bytes.try_get_i32().ok()?) {
+            Ok(length) => from_binary(element, bytes.split_off(..length)?),
+            Err(_) => Some(Value::Null),
+        };
+    };
+    let items = (0..*count).map(|_| items_from_binary(element, inner, bytes));
+    items.collect::<Option<_>>().map(Value::List)
 }

@@ -6,6 +6,7 @@
 mod frames;
 mod inexact;
 mod inference;
+mod infinite;
 mod modifiers;
 
 use std::ops::ControlFlow;
@@ -16,7 +17,8 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
-use pivotwell_dialect::{Json, item_name};
+use itertools::Itertools;
+use pivotwell_dialect::{Json, MOST_DIMENSIONS, array_items, inner_arrays, item_name};
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
@@ -43,11 +45,30 @@ pub enum Value {
 }
 
 impl Value {
-    /// Reads a list of one dimension, such as `{1,NULL,"a \"b\""}`.
+    /// Reads an array, such as `{1,NULL,"a \"b\""}` or `{{1,2},{3,4}}`.
     pub fn parse_list(text: &str, element: impl Fn(&str) -> Option<Self>) -> Option<Self> {
-        let items = pivotwell_dialect::array_items(text)?;
-        let values = items.iter().map(|item| item.as_deref().map_or(Some(Self::Null), &element));
-        values.collect::<Option<_>>().map(Self::List)
+        Self::parse_dimensions(text, MOST_DIMENSIONS, &element)
+    }
+
+    fn parse_dimensions(
+        text: &str,
+        most: usize,
+        element: &impl Fn(&str) -> Option<Self>,
+    ) -> Option<Self> {
+        let Some(inner) = inner_arrays(text).filter(|_| most > 1) else {
+            let items = array_items(text)?;
+            let values = items.iter().map(|item| item.as_deref().map_or(Some(Self::Null), element));
+            return values.collect::<Option<_>>().map(Self::List);
+        };
+        let lists = inner.into_iter().map(|text| Self::parse_dimensions(text, most - 1, element));
+        let lists: Vec<_> = lists.collect::<Option<_>>()?;
+        lists.iter().map(Self::extents).all_equal().then_some(Self::List(lists))
+    }
+
+    /// Its length in each dimension, the innermost first.
+    fn extents(&self) -> Vec<usize> {
+        let Self::List(items) = self else { return Vec::new() };
+        items.iter().take(1).flat_map(Self::extents).chain([items.len()]).collect()
     }
 
     /// The memory that it takes.
@@ -99,6 +120,7 @@ impl Binder<'_> {
     /// Binds the operands whose literal depends on what takes them.
     fn bind_operands(&self, expr: &mut Expr) -> Result<()> {
         inexact::bind(expr, self.parameters)?;
+        infinite::bind(expr, self.parameters);
         if let Some(escape) = escape_of(expr) {
             *escape = match parameter(&Expr::value(escape.clone()), self.parameters)? {
                 Some(Parameter { value: Value::Text(text), .. }) => {
@@ -219,13 +241,9 @@ fn undefined(name: &str) -> Error {
 
 fn literal(value: &Value, data_type: Option<&DataType>) -> Result<Expr> {
     let mut name = data_type.and_then(sql_type);
-    let element = match data_type {
-        Some(DataType::List(element)) => Some(element.data_type()),
-        _ => None,
-    };
     let bare = match value {
         Value::Null => Expr::value(ast::Value::Null),
-        Value::Text(text) if element.is_some() => {
+        Value::Text(text) if matches!(data_type, Some(DataType::List(_))) => {
             let list = Value::parse_list(text, |item| Some(Value::Text(item.into())));
             let message = format!("malformed array literal: \"{text}\"");
             let list = list.ok_or(Error::new(SqlState::INVALID_TEXT_REPRESENTATION, message))?;
@@ -254,13 +272,26 @@ fn literal(value: &Value, data_type: Option<&DataType>) -> Result<Expr> {
         Value::List(values) => {
             // The elements' own types decide, since those of decimals depend on their digits.
             name = name.filter(|_| values.is_empty());
-            let elem = values.iter().map(|value| literal(value, element)).collect::<Result<_>>()?;
+            let elem = values.iter().map(|item| literal(item, type_of_item(item, data_type)));
+            let elem = elem.collect::<Result<_>>()?;
             Expr::Array(ast::Array { elem, named: true })
         }
     };
     match name {
         Some(name) => cast(bare, &name),
         None => Ok(bare),
+    }
+}
+
+/// The type of an array does not say how many dimensions its value has.
+fn type_of_item<'a>(item: &Value, array: Option<&'a DataType>) -> Option<&'a DataType> {
+    let Some(DataType::List(element)) = array else { return None };
+    match (item, element.data_type()) {
+        (Value::Text(_) | Value::Bytes(_), inner @ DataType::List(_)) => {
+            type_of_item(item, Some(inner))
+        }
+        (Value::List(_), own) if !own.is_nested() => array,
+        (_, own) => Some(own),
     }
 }
 
@@ -289,6 +320,9 @@ fn plain_type(written: &ast::DataType) -> Option<DataType> {
         "integer" | "int" | "int4" => DataType::Int32,
         "bigint" | "int8" | "oid" => DataType::Int64,
         "interval" => DataType::Interval(IntervalUnit::MonthDayNano),
+        "float8[]" | "float[]" | "double precision[]" => {
+            DataType::new_list(DataType::Float64, true)
+        }
         _ => return None,
     })
 }

@@ -2,6 +2,7 @@
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::functions_nested::expr_fn::make_array;
 use datafusion::logical_expr::planner::{PlannerResult, RawBinaryExpr, RawFieldAccessExpr};
 use datafusion::logical_expr::{self as planned, ExprSchemable, GetFieldAccess, Operator};
@@ -89,6 +90,25 @@ pub fn subscript(
     })
 }
 
+/// An array that is NULL or empty has no dimensions, so its cast gives way `beside` one that has more.
+pub fn without_dimensions(value: planned::Expr, beside: &DataType) -> planned::Expr {
+    let has_no_items = |array: &planned::Expr| match array {
+        planned::Expr::ScalarFunction(call) => call.name() == "make_array" && call.args.is_empty(),
+        other => other.as_literal().is_some_and(ScalarValue::is_null),
+    };
+    let is_nested = item_type(beside).and_then(item_type).is_some();
+    match value {
+        planned::Expr::Cast(cast)
+            if is_nested
+                && item_type(cast.field.data_type()).is_some()
+                && has_no_items(&cast.expr) =>
+        {
+            planned::cast(*cast.expr, beside.clone())
+        }
+        other => other,
+    }
+}
+
 /// `@>`, `<@` and `||`. Beside an array or `jsonb`, a constant of no type is one too.
 pub fn operator(pair: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
     let RawBinaryExpr { op, mut left, mut right } = pair;
@@ -114,6 +134,13 @@ pub fn operator(pair: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<
         BinaryOperator::StringConcat if has_list && left_type == right_type => {
             CONCATENATION.call(vec![left, right])
         }
+        // Only parameters are typed with placeholders. This one is `jsonb`, and not a text to append.
+        BinaryOperator::StringConcat
+            if [&left, &right].iter().any(|it| matches!(it, planned::Expr::Placeholder(_)))
+                && types.iter().any(|it| Json::of(it) == Some(Json::Binary)) =>
+        {
+            coalesce(vec![left, right])
+        }
         // The planner finds no common type for some numbers.
         BinaryOperator::StringConcat
             if has_list && are_numbers && types.iter().any(|it| is_decimal(it)) =>
@@ -125,8 +152,11 @@ pub fn operator(pair: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<
         }
         BinaryOperator::StringConcat
             if !has_list
-                && types.iter().any(|it| it.is_string())
-                && types.iter().any(|it| is_printed(it) && !crate::functions::is_bytea(it)) =>
+                && !types.iter().any(|it| crate::functions::is_bytea(it))
+                && (types.iter().any(|it| it.is_null())
+                    && !types.iter().any(|it| it.is_string())
+                    || types.iter().any(|it| it.is_string())
+                        && types.iter().any(|it| is_printed(it))) =>
         {
             let text = |operand| planned::cast(operand, TEXT);
             planned::binary_expr(text(left), Operator::StringConcat, text(right))

@@ -464,6 +464,12 @@ fn function_call(mut function: Function) -> Result<Expr> {
         return Ok(respelled);
     }
     Ok(match (name.as_str(), args.as_mut_slice()) {
+        // Only the operator gives a constant or a parameter the type of the other array.
+        ("array_cat", [left, right])
+            if matches!(left, Expr::Value(_)) != matches!(right, Expr::Value(_)) =>
+        {
+            binary(take(left), BinaryOperator::StringConcat, take(right))
+        }
         ("mod", [left, right]) => binary(take(left), BinaryOperator::Modulo, take(right)),
         ("percentile_disc", [fraction]) if function.within_group.len() == 1 => {
             discrete_percentile(take(fraction), &function)

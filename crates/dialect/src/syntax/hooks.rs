@@ -206,6 +206,11 @@ fn time_operator(pair: &RawBinaryExpr, schema: &DFSchema) -> Option<Arc<ScalarUD
 
 /// The planner refuses to compare a quoted constant with a boolean, a length of time and more.
 fn read_as(operand: Expr, other: &Expr, schema: &DFSchema) -> Expr {
+    if matches!(&operand, Expr::Cast(it) if matches!(it.field.data_type(), DataType::List(_)))
+        && let Ok(other) = other.get_type(schema)
+    {
+        return arrays::without_dimensions(operand, &other);
+    }
     if !operand.as_literal().is_some_and(|constant| constant.data_type().is_string()) {
         return operand;
     }

@@ -192,9 +192,15 @@ fn each_fraction(function: &Function, is_continuous: bool) -> Result<Option<Expr
     }
     let mut one = function.clone();
     let Some(mut written) = fraction(&mut one).map(take) else { return Ok(None) };
-    if let Expr::Cast { expr, data_type: DataType::Array(_), .. } = &mut written {
+    let is_array = matches!(written, Expr::Cast { data_type: DataType::Array(_), .. });
+    while let Expr::Cast { expr, data_type: DataType::Array(_), .. } = &mut written {
         written = take(expr);
         read_array(&mut written)?;
+    }
+    // A statement is described with a NULL for each parameter.
+    let is_null = is_array && matches!(&written, Expr::Value(it) if it.value == Value::Null);
+    if is_null {
+        written = Expr::Array(Array { elem: vec![written], named: true });
     }
     let (Expr::Array(fractions), [_]) = (written, &function.within_group[..]) else {
         return Ok(None);
@@ -212,7 +218,8 @@ fn each_fraction(function: &Function, is_continuous: bool) -> Result<Option<Expr
         Expr::Function(one)
     });
     let parts = [count_known(function), call("make_array", each.collect())];
-    fill("CASE WHEN $1 > 0 THEN $2 END", &parts).map(Some)
+    let test = if is_null { "$1 < 0" } else { "$1 > 0" };
+    fill(&format!("CASE WHEN {test} THEN $2 END"), &parts).map(Some)
 }
 
 /// An operator of JSON, or `^@`, has been spelled as a name between two `||`.
@@ -257,7 +264,7 @@ fn read_array(expr: &mut Expr) -> Result<()> {
     Ok(())
 }
 
-const MOST_DIMENSIONS: usize = 6;
+pub const MOST_DIMENSIONS: usize = 6;
 
 /// The array, and its length in each of at most so many dimensions.
 fn array_in(text: &str, dimensions: usize) -> Result<(Expr, Vec<usize>)> {
@@ -279,7 +286,7 @@ fn array_in(text: &str, dimensions: usize) -> Result<(Expr, Vec<usize>)> {
 }
 
 /// The texts of the items of `{{…},{…}}`. `None` if they are no arrays.
-fn inner_arrays(text: &str) -> Option<Vec<&str>> {
+pub fn inner_arrays(text: &str) -> Option<Vec<&str>> {
     let inside = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim_start();
     inside.strip_prefix('{')?;
     let (mut depth, mut is_quoted, mut is_escaped) = (0, false, false);

@@ -120,6 +120,10 @@ pub fn row_in_list(row: &Expr, list: Vec<Expr>, negated: bool) -> Result<Expr> {
 
 pub fn is_written_out(operand: &Expr, set: &Expr) -> bool {
     match set {
+        // Only the operand's type tells whether the inner arrays or their items are meant.
+        Expr::Array(array) if matches!(array.elem.first(), Some(Expr::Array(it)) if it.named) => {
+            false
+        }
         Expr::Array(array) => !array.elem.is_empty() && !is_of_numbers(operand, &array.elem),
         Expr::Subquery(_) => matches!(operand, Expr::Tuple(_)),
         _ => false,

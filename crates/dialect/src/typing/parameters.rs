@@ -15,7 +15,9 @@ use super::expr::is_comparison;
 use super::implicit::{is_quoted, is_untyped};
 use super::type_of_constant;
 use super::unify::common_type;
-use crate::functions::{MULTIPLY, ROW, TEXT, is_bytea, plain_numeric, provisional_type};
+use crate::functions::{
+    MULTIPLY, ROW, TEXT, is_bytea, is_fraction, is_number, plain_numeric, provisional_type,
+};
 
 /// By the placeholders' names.
 #[derive(Default)]
@@ -90,7 +92,7 @@ impl ParameterTypes {
                 let known = common(all.iter().filter_map(|it| self.known_type(it, schema)));
                 match known {
                     Some(DataType::Null) => self.demand(all, &DataType::Int32),
-                    Some(number) if number.is_numeric() => self.demand(all, &number),
+                    Some(number) if is_number(&number) => self.demand(all, &number),
                     _ => {}
                 }
             }
@@ -102,9 +104,31 @@ impl ParameterTypes {
                     }
                 }
             }
+            (
+                "any_item" | "item_position" | "item_positions" | "replace_items",
+                [list, items @ ..],
+            ) if let Some(DataType::List(of)) = self.known_type(list, schema)
+                && is_fraction(of.data_type()) =>
+            {
+                let count = if call.name() == "replace_items" { 2 } else { 1 };
+                self.demand(items.iter().take(count), of.data_type());
+                self.leave_open(&call.args)
+            }
             ("sha224" | "sha256" | "sha384" | "sha512", all) => self.demand(all, &DataType::Binary),
             ("json_path", [_, path]) => self.demand([path], &DataType::new_list(TEXT, true)),
             ("round" | "trunc", [value, _]) => self.demand([value], &plain_numeric()),
+            ("width_bucket", [all @ .., _]) | ("gcd" | "lcm" | "power", all)
+                if all
+                    .iter()
+                    .filter_map(|it| self.known_type(it, schema))
+                    .any(|it| is_fraction(&it)) =>
+            {
+                self.demand(all, &plain_numeric());
+                self.leave_open(&call.args)
+            }
+            (name, all) if name == "div" || name.starts_with("numeric_") => {
+                self.demand(all, &plain_numeric())
+            }
             // It reads the text of a timestamp too.
             ("time_to_timestamp", [seconds]) => self.accept([seconds], &DataType::Float64),
             (_, all) => self.leave_open(all),

@@ -239,6 +239,8 @@ impl Insertion {
             if self.defaulted.contains(&(row, at)) {
                 return self.convert(default(position), input, position);
             }
+            let value =
+                pivotwell_dialect::without_dimensions(value, self.field(position).data_type());
             check_assignable(&value.get_type(input).map_err(to_error)?, self.field(position))?;
             self.convert(value, input, position)
         };

@@ -2,8 +2,10 @@
 //!
 //! As in PostgreSQL, the first use that calls for a type decides: that of `WITH`, then of `FROM`,
 //! then in the order of the text. The column that an `INSERT` stores it in comes last.
+//!
+//! Its later uses have that type, and may give it to other parameters. So there can be several rounds.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use arrow::datatypes::{DataType, IntervalUnit};
@@ -15,8 +17,8 @@ use pivotwell_dialect::{ParameterTypes, call};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::{
-    Parameter, Purpose, Value, escape_of, frames, index, literal, parameter, placeholder,
-    plain_type, rewrite, sql_type,
+    Parameter, Purpose, Value, cast, escape_of, frames, index, infinite, literal, parameter,
+    placeholder, plain_type, rewrite, sql_type,
 };
 
 /// One placeholder in the text.
@@ -43,6 +45,7 @@ struct Uses(Vec<Use>);
 
 /// Begins the name of a use until all have one.
 const NAMED: char = '#';
+const MOST_ROUNDS: usize = 4;
 
 /// Gives each parameter of no type the one that its uses demand, if any. Returns the type to describe
 /// each by. `columns` are those that the query's rows are stored in. It was `written` with more, if it
@@ -51,16 +54,62 @@ const NAMED: char = '#';
 /// A query that cannot be planned around its placeholders tells nothing, and may still be right with
 /// values.
 pub async fn infer<Typing: Future<Output = Result<ParameterTypes>>>(
-    mut query: Box<ast::Query>,
+    query: Box<ast::Query>,
     written: &ast::Query,
     parameters: &mut [Parameter],
     columns: &[DataType],
     types_in: impl Fn(Box<ast::Query>) -> Typing,
 ) -> Result<Vec<Result<DataType>>> {
+    let mut described = Vec::new();
+    for round in 0..MOST_ROUNDS {
+        let (query, mut uses) = with_open_uses(query.clone(), parameters, columns)?;
+        let repeated = uses.0.iter().map(|it| it.parameter).duplicates().collect_vec();
+        let mut found = types_in(uses.spelled(query.clone())?).await;
+        if found.is_err() && !repeated.is_empty() {
+            // `GROUP BY` must have the same expression as the select list.
+            uses.0.iter_mut().for_each(|it| it.name = format!("${}", it.parameter + 1));
+            found = types_in(uses.spelled(query.clone())?).await;
+        }
+        if found.is_err() && !repeated.is_empty() {
+            // A later use may make no sense without the type, as `$1 + interval '1 day'`.
+            found = types_in(uses.spelled(without_later_uses(query, &uses))?).await;
+            // The others may have lost what they meet.
+            let names: HashSet<_> = repeated.iter().map(|at| format!("${}", at + 1)).collect();
+            found.iter_mut().for_each(|it| it.demanded.retain(|name, _| names.contains(name)));
+        }
+        if found.is_err() && round > 0 {
+            break;
+        }
+        let found = found.unwrap_or_default();
+        let mut by_parameter = uses.0.into_iter().into_group_map_by(|it| it.parameter);
+        let mut casts = first_casts(written);
+        let settled = parameters.iter_mut().enumerate().map(|(at, parameter)| {
+            let uses = by_parameter.remove(&at).unwrap_or_default();
+            settle(parameter, &uses, &found, casts.remove(&at))
+        });
+        described = settled.collect();
+        let has_type = |at: usize| parameters.get(at).is_some_and(|it| it.data_type.is_some());
+        if (0..parameters.len()).all(has_type) || !repeated.into_iter().any(has_type) {
+            break;
+        }
+    }
+    Ok(described)
+}
+
+/// The query with the parameters bound that have a type, and the uses of the others.
+fn with_open_uses(
+    mut query: Box<ast::Query>,
+    parameters: &[Parameter],
+    columns: &[DataType],
+) -> Result<(Box<ast::Query>, Uses)> {
     frames::bind(&mut query, parameters, Purpose::Typing)?;
     rewrite(&mut query, |expr| {
-        if let Some(Parameter { data_type: Some(declared), value }) = parameter(expr, parameters)? {
-            let value = if matches!(value, Value::JustAbove(_)) { &Value::Null } else { value };
+        if let Some(own @ Parameter { data_type: Some(declared), value }) =
+            parameter(expr, parameters)?
+        {
+            let has_no_literal =
+                matches!(value, Value::JustAbove(_)) || infinite::sign(own).is_some();
+            let value = if has_no_literal { &Value::Null } else { value };
             *expr = literal(value, Some(declared))?;
         }
         Ok(())
@@ -68,19 +117,80 @@ pub async fn infer<Typing: Future<Output = Result<ParameterTypes>>>(
     let mut uses = Uses::default();
     let _ = query.visit(&mut uses);
     uses.note_columns(&query, columns);
-    let mut found = types_in(uses.spelled(query.clone())?).await;
-    if found.is_err() && !uses.0.iter().map(|it| it.parameter).all_unique() {
-        // `GROUP BY` must have the same expression as the select list.
-        uses.0.iter_mut().for_each(|it| it.name = format!("${}", it.parameter + 1));
-        found = types_in(uses.spelled(query)?).await;
+    Ok((query, uses))
+}
+
+/// Puts NULL for each expression that has a later use of a parameter, and no first one.
+fn without_later_uses(mut query: Box<ast::Query>, uses: &Uses) -> Box<ast::Query> {
+    struct Pruning {
+        first: HashSet<usize>,
+        /// How many first and later uses have been met: by now, and before each open expression.
+        met: (usize, usize),
+        before: Vec<(usize, usize)>,
     }
-    let found = found.unwrap_or_default();
-    let mut by_parameter = uses.0.into_iter().into_group_map_by(|it| it.parameter);
-    let mut casts = first_casts(written);
-    let settled = parameters.iter_mut().enumerate().map(|(at, parameter)| {
-        settle(parameter, &by_parameter.remove(&at).unwrap_or_default(), &found, casts.remove(&at))
+    impl VisitorMut for Pruning {
+        type Break = ();
+
+        fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+            self.before.push(self.met);
+            match number_of(expr) {
+                Some(number) if self.first.contains(&number) => self.met.0 += 1,
+                Some(_) => self.met.1 += 1,
+                None => {}
+            }
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+            if self.before.pop().is_some_and(|it| it.0 == self.met.0 && it.1 < self.met.1) {
+                *expr = Expr::value(ast::Value::Null);
+            }
+            ControlFlow::Continue(())
+        }
+    }
+    let first = (0..uses.0.len()).unique_by(|&number| uses.0[number].parameter).collect();
+    let _ = query.visit(&mut Pruning { first, met: (0, 0), before: Vec::new() });
+    query
+}
+
+/// Its position among the [`Uses`], if it is one.
+fn number_of(expr: &Expr) -> Option<usize> {
+    placeholder(expr)?.strip_prefix(NAMED)?.parse().ok()
+}
+
+/// Where PostgreSQL prefers one type for an operand that has none, this casts it to that.
+fn prefer(operand: &mut Expr, type_name: &str) {
+    let mut inside = &*operand;
+    while let Expr::Nested(inner) = inside {
+        inside = inner;
+    }
+    if number_of(inside).is_some()
+        && let Ok(typed) = cast(inside.clone(), type_name)
+    {
+        *operand = typed;
+    }
+}
+
+fn prefer_in_call(function: &ast::ObjectName, arguments: &mut [FunctionArg]) {
+    let arguments = arguments.iter_mut().filter_map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
     });
-    Ok(settled.collect())
+    let is_moment = |bound: &Expr| {
+        let (Expr::Cast { data_type, .. } | Expr::TypedString(ast::TypedString { data_type, .. })) =
+            bound
+        else {
+            return false;
+        };
+        matches!(data_type, ast::DataType::Date | ast::DataType::Timestamp(..))
+    };
+    match (&*function.to_string().to_lowercase(), &mut arguments.collect_vec()[..]) {
+        ("date", [moment]) => prefer(moment, "TIMESTAMPTZ"),
+        ("generate_series", [start, end, step]) if is_moment(start) || is_moment(end) => {
+            prefer(step, "INTERVAL")
+        }
+        _ => {}
+    }
 }
 
 /// What each parameter is first cast to. It counts where the plan tells nothing.
@@ -145,7 +255,7 @@ fn settle(
 
 impl Uses {
     fn find(&mut self, expr: &Expr) -> Option<&mut Use> {
-        self.0.get_mut(placeholder(expr)?.strip_prefix(NAMED)?.parse::<usize>().ok()?)
+        self.0.get_mut(number_of(expr)?)
     }
 
     fn note_columns(&mut self, query: &ast::Query, columns: &[DataType]) {
@@ -256,6 +366,7 @@ impl VisitorMut for Uses {
 
     fn post_visit_table_factor(&mut self, table: &mut ast::TableFactor) -> ControlFlow<()> {
         if let ast::TableFactor::Table { name, args: Some(list), .. } = table {
+            prefer_in_call(name, &mut list.args);
             self.note_constants(name, &list.args);
         }
         ControlFlow::Continue(())
@@ -263,9 +374,12 @@ impl VisitorMut for Uses {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
         if let Expr::Function(call) = expr
-            && let ast::FunctionArguments::List(list) = &call.args
+            && let ast::FunctionArguments::List(list) = &mut call.args
         {
+            prefer_in_call(&call.name, &mut list.args);
             self.note_constants(&call.name, &list.args);
+        } else if let Expr::UnaryOp { op: ast::UnaryOperator::Plus, expr: operand } = expr {
+            prefer(operand, "DOUBLE");
         }
         frames::window_of(expr).into_iter().for_each(|window| self.note_frame(window));
         escape_of(expr).into_iter().for_each(|it| *it = ast::Value::SingleQuotedString("".into()));
