@@ -190,6 +190,8 @@ def make_queries(
 
     def add(sql: str, whole: str, ordered=False, limit=None) -> None:
         sql = disguised(sql, rng) if disguise else sql
+        # DuckDB tries every pair of rows in an outer join, unless each side has a term to itself.
+        whole = whole.replace("a.g + b.g > 30", "a.g > 30 - b.g")
         rows = hashes(map(line, oracle.execute(whole.format_map(PLAIN)).fetchall()))
         np.save(folder / f"{len(queries)}.npy", rows)
         limited = limit is not None and limit < len(rows)
