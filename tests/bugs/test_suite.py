@@ -1,6 +1,7 @@
 """Bugs that were found through the test suite's own failures."""
 
 import os
+import random
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,9 +13,10 @@ import pytest
 from harness.cluster import Cluster, wait_until
 from harness.postgres import Postgres
 from harness.preload import preloading
+from tests.checker.faults import KINDS, Blow
 from tests.checker.judge import judge
 from tests.checker.record import Entry, Error, Fault
-from tests.checker.run import Plan, run
+from tests.checker.run import Plan, read_history, run
 from tests.checker.writes import judge as writes
 from tests.checker.writes.record import Digest, Record, Write
 
@@ -158,6 +160,20 @@ def test_t5_the_checker_sees_a_worker_that_crashes_unprovoked(tmp_path):
     log = (tmp_path / "run" / "logs" / "worker-0.log").read_text()
     assert log.count("the worker is ready") > 1, "it did not crash"
     assert judge(record).keys() - {"faults_hit"}, "every check held"
+
+
+def test_t12_only_a_copied_disk_excuses_a_worker_that_becomes_a_new_one(tmp_path):
+    struck, calm = Record({}, 1), Record({}, 1)
+    with Cluster(tmp_path, workers=2, slots=1, memory="256MiB") as cluster:
+        for worker, joins in zip(cluster.workers, (1, 2), strict=True):
+            blow = Blow(cluster, [worker], 0, random.Random(1))
+            KINDS["kill_and_roll_back"].inflict(blow)
+            struck.faults.append(Fault("kill_and_roll_back", [worker.name], detail=blow.detail))
+            wait_until(lambda n=joins: cluster.log.read_text().count("joined c") >= n, "it")
+            wait_until(lambda: cluster.active_workers() == 2, "both workers")
+        read_history(cluster, struck)
+        read_history(cluster, calm)
+    assert (struck.own_restarts, calm.own_restarts) == (0, 1)
 
 
 def refused_insert(error: Error, state: str) -> Record:

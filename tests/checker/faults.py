@@ -15,6 +15,7 @@ from harness.cluster import Cluster, Node, wait_until
 from tests.checker import history, network
 
 _FIRST_FILE_SECONDS = 10
+OTHER_DISK = "with the disk of an earlier crash"
 
 
 @dataclass
@@ -70,6 +71,7 @@ def _crash_and_roll_back(blow: Blow) -> None:
     if older:
         shutil.rmtree(blow.node.dir)
         shutil.copytree(older[-1], blow.node.dir)
+        blow.detail = OTHER_DISK
     restart_later(blow)
 
 

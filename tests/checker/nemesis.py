@@ -135,7 +135,8 @@ def note_memory(record: Record, cluster: Cluster) -> None:
     """A peak is gone with its process, so it is read before each fault. So is a restart's trace."""
     for worker in cluster.workers:
         if (earlier := worker.peak_before_own_restart) is not None:
-            record.own_restarts = max(record.own_restarts, 1)
+            record.restarted_pids.add(worker.pid)
+            record.own_restarts = max(record.own_restarts, len(record.restarted_pids))
         # A process that has ended has no `VmHWM`.
         with contextlib.suppress(KeyError):
             peak = max(worker.peak_memory_bytes, earlier or 0)

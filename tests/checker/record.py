@@ -147,6 +147,7 @@ class Record:
     #: Statements that were meant to fail, and how often workers restarted themselves.
     hostile: list[Query] = field(default_factory=list)
     own_restarts: int = 0
+    restarted_pids: set[int] = field(default_factory=set)
 
     def faults_during(self, query: Query) -> list[Fault]:
         return [fault for fault in self.faults if fault.overlaps(query)]

@@ -12,7 +12,7 @@ from harness.client import Client
 from harness.cluster import Cluster, RemoteCluster, wait_until
 from tests.checker import history, network
 from tests.checker.clients import Clients
-from tests.checker.faults import KINDS, Kind
+from tests.checker.faults import KINDS, OTHER_DISK, Kind
 from tests.checker.nemesis import Nemesis, note_memory
 from tests.checker.record import Record
 from tests.checker.workload import JOINS, Workload
@@ -125,4 +125,12 @@ def read_history(cluster: Cluster, record: Record) -> None:
     tables = history.select(cluster, "SELECT name FROM system.tables")
     record.tables_kept = {row["name"] for row in tables}
     note_memory(record, cluster)
-    record.own_restarts = max(record.own_restarts, cluster.own_restarts()[0])
+    restarts = max(record.own_restarts, cluster.own_restarts()[0])
+    record.own_restarts = max(restarts - new_disks(cluster, record), 0)
+
+
+def new_disks(cluster: Cluster, record: Record) -> int:
+    """A worker that a fault gave a copy of another's disk restarts once, to become a new one."""
+    logs = cluster.log.read_text() + "".join(map(cluster.log_of, cluster.workers))
+    copies = sum(fault.detail == OTHER_DISK for fault in record.faults)
+    return min(logs.count("it starts again as a new disk"), copies)
