@@ -45,6 +45,6 @@ kept the rule that a filter must pay.
   choosing made the family slower, 0.29 against 0.20. On acyclic joins the gain came from [the pivots](running-joins.md).
 - A triangle with no statistics is not known for a cycle, since an unknown column is taken for a key, and it runs as two
   joins at a regret of up to 1.8. We let one join that is proved many-to-many take that benefit of the doubt from
-  the others. The plan did not change, and we took it out again without finding why. This is open.
+  the others. The plan did not change, and we took it out again without finding why. [a19](bugs/a19-misses-of-the-fifth-promise.md) has the cause.
 - Six of 40 seeds timed out, and we feared a hang. In the one that we examined, DuckDB was still making the table, with
   a remainder of 128 bits. Since that was mended, none of 244 has timed out.

@@ -2,13 +2,16 @@
 
 import contextlib
 import itertools
+import re
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from random import Random
 
 import psycopg
 import pytest
 
+from benchmarks.hostile.cases import draw
 from harness.client import Client
 from harness.cluster import Cluster, wait_until
 from harness.scenes import attach_queries
@@ -364,3 +367,21 @@ def test_a15_every_change_of_the_join_order_is_logged(tmp_path):
             ]
             is_logged = any("reorder_joins" in line for line in plan)
             assert is_logged or not stands_above(plan, "j1", "j2"), f"seed {seed}"
+
+
+@pytest.mark.parametrize("seed", [2014, 2028])
+def test_a19_a_triangle_with_no_statistics_makes_no_more_paths_than_with_true_ones(tmp_path, seed):
+    """In the first a busy node stands out in a sample. In the second none does."""
+    _, case = draw(seed, 1)
+    data, sql = case.write(tmp_path, 2), case.sql(Random(seed).choice(case.trees()))
+    with running(tmp_path, workers=4, slots=1) as (_, client):
+        for name, folder in data.tables.items():
+            client.execute(f"CREATE EXTERNAL TABLE {name} STORED AS PARQUET LOCATION '{folder}/'")
+
+        def rows_of_joins() -> int:
+            plan = "\n".join(line for (line,) in client.run(f"EXPLAIN ANALYZE {sql}").rows)
+            return sum(map(int, re.findall(r"Join .*, rows=(\d+)", plan)))
+
+        blind = rows_of_joins()
+        client.execute("ANALYZE")
+        assert blind <= 1.5 * rows_of_joins()

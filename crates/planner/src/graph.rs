@@ -358,6 +358,16 @@ impl<'a> Graph<'a> {
         self.rows_with(set, &[])
     }
 
+    /// How many times its estimate the join of `set` has, if its keys have as few values as samples allow.
+    pub fn doubt(&self, set: Set) -> f64 {
+        let of_class = |class: &Class| {
+            let joined = || class.members.iter().filter(|it| set & 1 << it.input != 0);
+            let fewest = joined().map(|it| self.facts.fewest_values(it.column, it.domain));
+            joined().map(|it| it.domain.distinct).fold(1.0, f64::max) / fewest.fold(1.0, f64::max)
+        };
+        self.classes.iter().filter(|it| (it.inputs & set).count_ones() > 1).map(of_class).product()
+    }
+
     fn rows_with(&self, set: Set, corrections: &[(usize, usize, f64)]) -> f64 {
         if set.is_power_of_two() {
             return self.inputs[set.trailing_zeros() as usize].rows;

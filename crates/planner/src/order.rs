@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 use pivotwell_protocol::{JoinKey, JoinKind, Layout, Operator, Side, Strategy};
 
+pub use self::cycles::cyclic_core;
 use self::sparing::Inlet;
 use crate::cost::{self, Costs};
 use crate::estimate::Stored;
@@ -94,7 +95,7 @@ impl<'a> Search<'a> {
             neighbours,
             references,
             written: written.collect(),
-            cycle: if costs.adaptive { cycles::cyclic_core(graph) } else { 0 },
+            cycle: if costs.adaptive { cyclic_core(graph) } else { 0 },
             attached,
             inlets: sparing::inlets(graph),
         }
@@ -276,9 +277,10 @@ impl<'a> Search<'a> {
         let inlets = self.inlets.iter().filter(|inlet| inlet.input == set);
         let sparable = inlets.map(|inlet| inlet.work).fold(0.0, f64::max);
         let is_open = (set & self.cycle).count_ones() > 1 && !within(self.cycle, set);
+        let risk = if is_open { OPEN_CYCLE_RISK * self.graph.doubt(set & self.cycle) } else { 1.0 };
         Joined {
             set,
-            rows: self.graph.rows(set) * if is_open { OPEN_CYCLE_RISK } else { 1.0 },
+            rows: self.graph.rows(set) * risk,
             width: members(set).map(|index| self.payloads[index]).sum::<f64>()
                 + keys.sum::<f64>()
                 + KEY_WIDTH * open as f64,

@@ -12,7 +12,9 @@ use std::ops::RangeInclusive;
 
 use pivotwell_protocol::{ColumnId, Layout, Sink, Size, StageId};
 
-use crate::checkpoint::Projection;
+use crate::checkpoint::{Projection, Trigger};
+use crate::graph::Graph;
+use crate::order::cyclic_core;
 use crate::pipeline::Pipeline;
 use crate::plan::{Columns, Extent, Origin, Plan, Scan, Source};
 use crate::planner::Planner;
@@ -181,6 +183,20 @@ impl Planner {
         if share_read >= 1.0 {
             self.observe_spans(exchange);
         }
+        let is_last = self.running_scouts().all(|scout| scout.slices_left == 0);
+        if !is_trial && is_last && self.surprise.is_none() && self.has_open_cycle() {
+            let reason = "the samples show that keys repeat all round a cycle of joins".into();
+            let observed = self.facts.size(passed.0 as f64, &columns);
+            self.surprise = Some(Trigger { reason, estimated: None, observed }.into());
+        }
+    }
+
+    /// A column with no statistics is taken for a key, so only samples reveal such a cycle.
+    fn has_open_cycle(&self) -> bool {
+        let mut joins = self.plans.iter().flat_map(Plan::joins).filter(|join| !join.intersects);
+        joins.any(|join| {
+            !self.facts.effort.is_spent() && cyclic_core(&Graph::new(join, &self.facts)) != 0
+        })
     }
 }
 

@@ -86,6 +86,12 @@ impl Facts {
         domain
     }
 
+    /// The fewest values that `column` can have, if only a sample tells of them.
+    pub fn fewest_values(&self, column: ColumnId, domain: Domain) -> f64 {
+        let sampled = self.sampled.get(&self.root(column));
+        sampled.and(domain.least).map_or(domain.distinct, |least| least.min(domain.distinct))
+    }
+
     /// How many values some columns have together. Those of one scan have no more than it has rows.
     pub fn combinations(&self, columns: &[ColumnId], rows: f64) -> f64 {
         let mut by_scan = BTreeMap::new();
