@@ -120,7 +120,7 @@ impl Planner {
         let reason =
             format!("by the counts so far, {id} will make {rows:.0} rows and not {believed:.0}");
         Some(
-            match self.greatest_since_review.as_ref().or(self.greatest_surprise.as_ref()).cloned() {
+            match self.greatest_since_review.as_ref().or(self.greatest_reviewed.as_ref()).cloned() {
                 Some(Surprise { trigger, .. }) => {
                     Trigger { reason: format!("{reason}, and {}", trigger.reason), ..trigger }
                 }

@@ -61,6 +61,8 @@ pub struct Planner {
     pub(crate) greatest_surprise: Option<Surprise>,
     /// The same since the last review, in case several small ones together call for the next.
     pub(crate) greatest_since_review: Option<Surprise>,
+    /// The same before that review, in case its pivots call for another with no count between.
+    pub(crate) greatest_reviewed: Option<Surprise>,
     /// What each join was expected to yield when the order was last considered.
     pub(crate) considered: BTreeMap<JoinId, f64>,
     pub(crate) chaos: Option<Chaos>,
@@ -105,6 +107,7 @@ impl Planner {
             surprise: None,
             greatest_surprise: None,
             greatest_since_review: None,
+            greatest_reviewed: None,
             considered: BTreeMap::new(),
             adaptations: Vec::new(),
             commands: Vec::new(),

@@ -200,6 +200,11 @@ fn a17_no_join_thrashes() {
 }
 
 #[test]
+fn a22_a_second_review_names_the_count_that_led_to_the_first() {
+    KINDS.iter().for_each(|kind| drop(kind(9_200_139).unwrap()));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     (0..50).for_each(|seed| assert_eq!(simulate(seed), simulate(seed)));
     (0..50).for_each(|seed| assert_eq!(simulate_takeovers(seed), simulate_takeovers(seed)));

@@ -88,7 +88,8 @@ impl Planner {
             return None;
         }
         let trigger = self.surprise.take().map(|it| it.trigger).or_else(|| self.drift())?;
-        self.greatest_since_review = None;
+        self.greatest_reviewed =
+            self.greatest_since_review.take().or(self.greatest_reviewed.take());
         let mut plans = std::mem::take(&mut self.plans);
         for plan in &mut plans {
             plan.rewrite(&mut |node| self.calibrate(node));
