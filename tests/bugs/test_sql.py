@@ -5,7 +5,6 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.postgres import Postgres
-from tests.bugs import known_issue
 
 TABLES = """
 CREATE TABLE t (id int NOT NULL, a int, b int, c int, n numeric(10,2), ts timestamp, o boolean);
@@ -839,7 +838,24 @@ def test_q60_a_series_in_the_one_row_of_an_insert_yields_rows(agree):
         SELECT a FROM q60 ORDER BY a""")
 
 
-@known_issue("a char(n) inside an array or a row is shown without its padding")
-@cases(array="SELECT array_agg(c ORDER BY c) FROM codes", row="SELECT ROW(c)::text FROM codes")
+CODES = "(SELECT array_agg(c ORDER BY c) AS x FROM codes) z"
+
+
+@cases(
+    array="SELECT array_agg(c ORDER BY c), array_agg(DISTINCT c ORDER BY c DESC) FROM codes",
+    row="SELECT ROW(c, v)::text, ROW(c) IS NULL FROM codes ORDER BY c",
+    written="SELECT ARRAY[c, 'x ', NULL], ARRAY(SELECT c FROM codes ORDER BY 1) FROM codes",
+    printed=f"SELECT x::text, array_to_string(x, '|'), concat(x), x::text[] FROM {CODES}",
+    taken_out=f"SELECT x[1], x[1] || '|', x[2:], y, y = 'a' FROM {CODES}, unnest(x) y ORDER BY y",
+    compared=f"""SELECT 'a ' = ANY (x), v = ANY (x), x = '{{a,b}}', x @> '{{a}}',
+        array_position(x, 'b '), x IN (SELECT ARRAY['a'::char(2), 'b']) FROM {CODES}, codes""",
+    picked="""SELECT mode() WITHIN GROUP (ORDER BY c), percentile_disc(1) WITHIN GROUP (ORDER BY c)
+        FROM codes""",
+    grouped="""SELECT count(DISTINCT x), count(x) FROM (SELECT ARRAY[c] AS x FROM codes
+        UNION ALL SELECT NULL UNION ALL SELECT ARRAY[c::char(2)] FROM codes) z""",
+    stored=f"""CREATE TABLE q78 AS SELECT x FROM {CODES}; INSERT INTO q78 VALUES ('{{"c "}}');
+        INSERT INTO q78 SELECT x || 'd'::char(2) FROM q78;
+        SELECT x, 'c' = ANY (x) FROM q78 ORDER BY x""",
+)
 def test_q78_a_char_keeps_its_spaces_inside_an_array_or_a_row(agree, sql):
     agree(sql)

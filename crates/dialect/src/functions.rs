@@ -71,7 +71,7 @@ pub use self::numeric::{
 };
 pub use self::order::{KEYED, OF_KEYED, ORDER_KEY, is_equal_by_key, is_ordered_by_key};
 pub use self::padded::{
-    TO_CHARACTER, TO_VARYING, WITH_SPACES, is_varying, padded, padded_width, varying,
+    TO_CHARACTER, TO_VARYING, TRIM_ITEMS, WITH_SPACES, is_varying, padded, padded_width, varying,
 };
 pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
 pub use self::printing::{PRINT, is_printed, is_row, print};
@@ -100,8 +100,8 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         .chain(regex::ALL)
         .chain(strings::ALL)
         .chain([&COALESCE, &UNTYPED, &TO_CHARACTER]);
-    let all =
-        all.chain([&PROVISIONAL, &LISTS, &WITH_SPACES, &TO_VARYING, &RANGE_KEY, &NUMERIC_SERIES]);
+    let all = all.chain([&PROVISIONAL, &LISTS, &WITH_SPACES, &TRIM_ITEMS, &TO_VARYING]);
+    let all = all.chain([&RANGE_KEY, &NUMERIC_SERIES]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())
         .chain(clock::all())

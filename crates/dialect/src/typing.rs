@@ -228,6 +228,7 @@ impl<'a> Typing<'a> {
                 let has_grown = typed.schema().fields().len() > own.len();
                 return if has_grown { project(typed, own) } else { Ok(typed) };
             }
+            LogicalPlan::Unnest(_) => self.exprs(plan).and_then(text::unnested),
             _ => self.exprs(plan),
         };
         keys::plan(typed?)

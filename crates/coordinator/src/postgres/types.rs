@@ -194,6 +194,7 @@ fn as_read(field: &Field) -> (Type, i32) {
 /// A column's type and its modifier.
 fn described(field: &Field) -> (Type, i32) {
     match (pivotwell_dialect::padded_width(field), Kind::of(field)) {
+        (Some(_), _) if field.data_type().is_nested() => (Type::TEXT_ARRAY, -1),
         (Some(0), _) => (Type::BPCHAR, -1),
         (Some(width), _) => (Type::BPCHAR, (width as i32).saturating_add(4)),
         (_, Some(Kind::Bits)) => (Type::BIT, -1),

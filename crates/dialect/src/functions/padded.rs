@@ -2,35 +2,65 @@
 //! any text does. The field of such a value has its `n`, for the few places where the spaces count.
 //!
 //! It is 0 where the values differ in theirs, as in PostgreSQL's `bpchar`. Such values keep their own
-//! spaces, and typing trims them wherever they are compared or taken for text.
+//! spaces, and typing trims them wherever they are compared or taken for text. The items of an array
+//! of `char(n)` are always held in that way, and the array's field has the 0.
 
-use std::sync::LazyLock;
+use std::borrow::Cow;
+use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::StringViewArray;
-use datafusion::arrow::datatypes::Field;
+use datafusion::arrow::array::{ArrayRef, AsArray, ListArray, StringViewArray};
+use datafusion::arrow::datatypes::{DataType, Field, Int64Type};
+use datafusion::common::Result;
 
 use super::arguments::{INTEGER, TEXT, strictly, taking};
-use super::{Function, define};
+use super::arrays::{as_list, item_type};
+use super::{Function, as_given, define};
 
 const WIDTH: &str = "pivotwell.padded_width";
 const VARYING: &str = "pivotwell.varying";
 
-/// `__character(text, n)` is the cast.
+/// `__character(text, n)` is the cast, also of each item of an array.
 pub static TO_CHARACTER: Function = LazyLock::new(|| {
-    define(
-        "__character",
-        |_| Some(vec![TEXT, INTEGER]),
-        |_| Ok(TEXT),
-        |args, _| {
-            strictly::<StringViewArray, _>(args, |row| {
-                Ok(Some(match row.integer(1) {
-                    0 => row.text(0),
-                    width => first(row.text(0), width).trim_end_matches(' '),
-                }))
-            })
-        },
-    )
+    define("__character", texts_and_width, same_texts, |args, _| {
+        each_text(args, |text, width| match width {
+            0 => text.into(),
+            _ => first(text, width).trim_end_matches(' ').into(),
+        })
+    })
 });
+
+/// `__trim_items(array)` is the cast of an array of `char(n)` to one of `text`.
+pub static TRIM_ITEMS: Function = LazyLock::new(|| {
+    define("__trim_items", as_given, |types| Ok(types[0].clone()), |args, _| {
+        map_texts(&args[0], |text| text.trim_end_matches(' ').into())
+    })
+});
+
+fn texts_and_width(types: &[DataType]) -> Option<Vec<DataType>> {
+    types.first().and_then(|_| Some(vec![same_texts(types).ok()?, INTEGER]))
+}
+
+fn same_texts(types: &[DataType]) -> Result<DataType> {
+    Ok(item_type(&types[0]).map_or(TEXT, |_| DataType::new_list(TEXT, true)))
+}
+
+/// The width is a constant.
+fn each_text(args: &[ArrayRef], change: fn(&str, i64) -> Cow<'_, str>) -> Result<ArrayRef> {
+    let width = args[1].as_primitive::<Int64Type>().values().first().copied().unwrap_or_default();
+    map_texts(&args[0], |text| change(text, width))
+}
+
+fn map_texts(values: &ArrayRef, change: impl Fn(&str) -> Cow<'_, str>) -> Result<ArrayRef> {
+    let changed = |texts: &ArrayRef| -> ArrayRef {
+        let texts = texts.as_string_view().iter().map(|text| text.map(&change));
+        Arc::new(texts.collect::<StringViewArray>())
+    };
+    if item_type(values.data_type()).is_none() {
+        return Ok(changed(values));
+    }
+    let (item, offsets, items, nulls) = as_list(values)?.into_parts();
+    Ok(Arc::new(ListArray::try_new(item, offsets, changed(&items), nulls)?))
+}
 
 /// `__varying(text, n)` is the cast to `varchar(n)`.
 pub static TO_VARYING: Function = LazyLock::new(|| {
@@ -46,17 +76,12 @@ pub static TO_VARYING: Function = LazyLock::new(|| {
 
 /// `__with_spaces(text, n)` is a `char(n)` as it is shown.
 pub static WITH_SPACES: Function = LazyLock::new(|| {
-    define(
-        "__with_spaces",
-        |types| taking(types, &[TEXT, INTEGER], 2),
-        |_| Ok(TEXT),
-        |args, _| {
-            strictly::<StringViewArray, _>(args, |row| {
-                let missing = (row.integer(1) as usize).saturating_sub(row.text(0).chars().count());
-                Ok(Some(row.text(0).to_owned() + &" ".repeat(missing)))
-            })
-        },
-    )
+    define("__with_spaces", texts_and_width, same_texts, |args, _| {
+        each_text(args, |text, width| {
+            let missing = (width as usize).saturating_sub(text.chars().count());
+            (text.to_owned() + &" ".repeat(missing)).into()
+        })
+    })
 });
 
 fn first(text: &str, characters: i64) -> &str {

@@ -38,11 +38,16 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::Negative(operand) => return negation(*operand, schema),
         Expr::Cast(node) => {
             let from = node.expr.get_type(schema)?;
-            let value = match from.is_string() {
+            let to = node.field.data_type();
+            let value = match text::holds_text(&from) {
+                // These go by the text that a client would be sent.
+                true if to.is_binary() || to.is_string() && !from.is_string() => {
+                    text::with_padding(*node.expr, schema)?
+                }
                 true => text::without_padding(*node.expr, schema)?,
                 false => *node.expr,
             };
-            return written_cast(value, &from, node.field.data_type());
+            return written_cast(value, &from, to);
         }
         Expr::ScalarFunction(mut call) if call.func == *MULTIPLY && call.args.len() == 2 => {
             let (right, left) = (call.args.swap_remove(1), call.args.swap_remove(0));
@@ -311,7 +316,7 @@ pub fn compare(
     right_schema: &DFSchema,
 ) -> Result<(Expr, Expr)> {
     let mut types = [left.get_type(left_schema)?, right.get_type(right_schema)?];
-    if types.iter().all(DataType::is_string) {
+    if types.iter().all(text::holds_text) {
         left = text::compared(left, left_schema, &right, right_schema)?;
         right = text::compared(right, right_schema, &left, left_schema)?;
     }

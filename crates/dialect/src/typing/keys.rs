@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
 };
 use pivotwell_protocol::Error;
 
-use super::text::{has_own_spaces, pick_character, trimmed};
+use super::text::{collect_characters, has_own_spaces, pick_character, trimmed};
 use crate::aggregates::{SUM, is_exact_aggregate};
 use crate::algebra::{aggregate, columns, map_exprs, named, project, take};
 use crate::error::raise;
@@ -67,7 +67,7 @@ pub fn field_has_spellings(field: &Field) -> bool {
 /// What a value is compared by.
 pub fn key_of(value: Expr, schema: &DFSchema) -> Expr {
     match value {
-        _ if is_composite(&value, schema) => ORDER_KEY.call(vec![value]),
+        _ if is_composite(&value, schema) => ORDER_KEY.call(vec![trimmed(value, schema)]),
         _ if has_interval(&value, schema) => INTERVAL_SPAN.call(vec![value]),
         _ if is_numeric_map(&value, schema) => TRIMMED.call(vec![value]),
         _ => trimmed(value, schema),
@@ -193,7 +193,7 @@ pub fn plan(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// Makes the wanted value of what a changed call yields.
-type Finish = Box<dyn FnOnce(Expr) -> Expr>;
+pub type Finish = Box<dyn FnOnce(Expr) -> Expr>;
 
 /// What aggregates and windows have in common.
 fn arguments(
@@ -214,6 +214,9 @@ fn arguments(
         {
             let width = lit(i64::from(width));
             return Ok(Some(Box::new(|text| TO_CHARACTER.call(vec![text, width]))));
+        }
+        "array_agg" if let Some(finish) = collect_characters(&mut args[0], is_distinct, schema)? => {
+            return Ok(Some(finish));
         }
         "count" | "approx_distinct" if is_distinct || name != "count" => equate(args, schema),
         _ if is_distinct && args.iter().any(|arg| is_json(arg, schema)) => {

@@ -161,9 +161,14 @@ pub fn align_characters(mut inputs: Vec<&mut Arc<LogicalPlan>>) -> Result<()> {
         };
         let widths: Vec<_> = inputs.iter().filter(|it| !is_open(it)).map(|it| width(it)).collect();
         let is_padded = common_width(&widths, true).is_some();
+        let padded = inputs.iter().find(|it| width(it).is_some());
+        let padded = padded.map(|it| it.schema().field(at).data_type().clone());
         for input in &mut inputs {
             let (schema, mut values) = (input.schema(), columns(input.schema()));
-            let value = std::mem::take(&mut values[at]);
+            let value = match (std::mem::take(&mut values[at]), &padded) {
+                (null, Some(wanted)) if null.get_type(schema)?.is_null() => cast(null, wanted.clone()),
+                (value, _) => value,
+            };
             let value = match is_padded {
                 true => as_padded(value, schema)?,
                 false => without_padding(value, schema)?,

@@ -12,10 +12,11 @@ use pivotwell_protocol::SqlState;
 
 use super::expr::{binary, coerce, convert};
 use super::implicit::{Meeting, is_quoted};
-use crate::algebra::{named, project};
+use super::keys::Finish;
+use crate::algebra::{columns, named, project};
 use crate::functions::{
-    BYTE_LENGTH, BYTES, LIKE_PATTERN, NAMED_CAST, OVERLAY, PRINT, RESPELL_REGEX, TEXT,
-    TO_CHARACTER, WITH_SPACES, failure, is_bytea, is_varying, padded_width,
+    BYTE_LENGTH, BYTES, CONCATENATION, LIKE_PATTERN, NAMED_CAST, OVERLAY, PRINT, RESPELL_REGEX, TEXT,
+    TO_CHARACTER, TRIM_ITEMS, WITH_SPACES, failure, is_bytea, is_varying, item_type, padded_width,
 };
 
 fn text(constant: &str) -> Expr {
@@ -65,9 +66,14 @@ fn as_character(text: Expr, width: u32, schema: &DFSchema) -> Result<Expr> {
     coerce(TO_CHARACTER.call(vec![text, lit(i64::from(width))]), schema)
 }
 
+/// Whether it is text, or an array of it.
+pub fn holds_text(data_type: &DataType) -> bool {
+    item_type(data_type).unwrap_or(data_type).is_string()
+}
+
 pub fn has_own_spaces(value: &Expr, schema: &DFSchema) -> bool {
     matches!(value, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarFunction(_))
-        && value.get_type(schema).is_ok_and(|it| it.is_string())
+        && value.get_type(schema).is_ok_and(|it| holds_text(&it))
         && matches!(width(value, schema), Ok(Some(0)))
 }
 
@@ -113,10 +119,63 @@ pub fn with_characters(
         },
         _ => vec![],
     };
-    let common = meet_as_characters(branches, schema)?;
+    let mut common = meet_as_characters(branches, schema)?;
+    if let Expr::ScalarFunction(call) = &mut node {
+        common = common.or(carry_spaces(call, schema)?);
+    }
     let node = node.map_children(|operand| Ok(Transformed::yes(trimmed(operand, schema))))?.data;
     let node = typed(node)?;
     common.into_iter().try_fold(node, |node, width| as_character(node, width, schema))
+}
+
+/// A `char(n)` takes its spaces into an array or a row, and out of an array again. Returns the width of
+/// the call's result.
+fn carry_spaces(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<u32>> {
+    let name = call.func.name();
+    let carried = match name {
+        "make_array" | "struct" | "array_append" | "array_concat" | "array_prepend" => call.args.len(),
+        _ if call.func == *CONCATENATION => call.args.len(),
+        "array_item" | "array_element" | "array_part" | "trim_array" => 1,
+        "sort_list" | "array_compact" | "most_frequent" | "array_text" | "print" => 1,
+        "any_item" | "item_position" | "item_positions" | "replace_items" => {
+            if let [list, value, ..] = &mut call.args[..] {
+                unpad_constants(&mut [&mut *list, &mut *value], schema);
+                *value = compared(std::mem::take(value), schema, list, schema)?;
+            }
+            0
+        }
+        _ => 0,
+    };
+    let mut typed = call.args.iter_mut().take(carried).filter(|it| !is_quoted(it) && !is_null(it)).peekable();
+    let is_padded = match typed.peek() {
+        // An array of arrays is one of `text`.
+        Some(first) if name == "make_array" && !first.get_type(schema)?.is_string() => false,
+        Some(first) => name == "struct" || width(first, schema)?.is_some(),
+        None => false,
+    };
+    for operand in typed.filter(|_| is_padded) {
+        if width(operand, schema)?.is_some() {
+            *operand = NAMED_CAST.call(vec![with_padding(std::mem::take(operand), schema)?]);
+        }
+    }
+    Ok((is_padded && !matches!(name, "struct" | "array_text" | "print")).then_some(0))
+}
+
+/// The items of the arrays of `char(n)` that a node unnests are of that type too.
+pub fn unnested(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Unnest(node) = &plan else { return Ok(plan) };
+    let mut values = columns(&node.schema);
+    for (at, list) in &node.list_type_columns {
+        if padded_width(node.input.schema().field(*at)).is_some() {
+            let (items, at) = (&list.output_column, node.schema.index_of_column(&list.output_column)?);
+            values[at] = named(as_character(items.clone().into(), 0, &node.schema)?, items);
+        }
+    }
+    if values == columns(&node.schema) { Ok(plan) } else { project(plan, values) }
+}
+
+fn is_null(value: &Expr) -> bool {
+    value.as_literal().is_some_and(ScalarValue::is_null)
 }
 
 /// The width in which values of these widths meet, if the first is of `char(n)`. The values that have no
@@ -128,7 +187,6 @@ pub fn common_width(widths: &[Option<u32>], has_constants: bool) -> Option<u32> 
 
 /// Returns their [`common_width`]. If they differ in theirs, they become text with their own spaces.
 pub fn meet_as_characters(values: Vec<&mut Expr>, schema: &DFSchema) -> Result<Option<u32>> {
-    let is_null = |value: &Expr| value.as_literal().is_some_and(ScalarValue::is_null);
     let typed: Vec<_> = values.iter().filter(|it| !is_quoted(it) && !is_null(it)).collect();
     if typed.first().is_none_or(|first| !matches!(width(first, schema), Ok(Some(_)))) {
         return Ok(None);
@@ -148,6 +206,7 @@ pub fn as_padded(value: Expr, schema: &DFSchema) -> Result<Expr> {
     let own = value.get_type(schema)?;
     match own.is_string() || own.is_null() {
         true => as_character(convert(with_padding(value, schema)?, &own, &TEXT), 0, schema),
+        false if holds_text(&own) => as_character(value, 0, schema),
         false => Ok(value),
     }
 }
@@ -193,9 +252,26 @@ pub fn pick_character(
     meet_as_characters([value].into_iter().chain(default).collect(), schema)
 }
 
+/// What makes an array of `char(n)` of the list that `array_agg` collects of this value.
+pub fn collect_characters(value: &mut Expr, is_distinct: bool, schema: &DFSchema) -> Result<Option<Finish>> {
+    let mark = |list| TO_CHARACTER.call(vec![list, lit(0_i64)]);
+    Ok(match width(value, schema)? {
+        Some(_) if value.get_type(schema)? != TEXT => None,
+        Some(TRIMMED) if !is_distinct => {
+            *value = NAMED_CAST.call(vec![with_padding(std::mem::take(value), schema)?]);
+            Some(Box::new(mark))
+        }
+        Some(width @ 1..TRIMMED) => {
+            Some(Box::new(move |list| mark(WITH_SPACES.call(vec![list, lit(i64::from(width))]))))
+        }
+        _ => None,
+    })
+}
+
 /// A `char(n)` as plain text. The value stays, and its field no longer has a width.
 pub fn without_padding(value: Expr, schema: &DFSchema) -> Result<Expr> {
     match width(&value, schema)? {
+        Some(_) if item_type(&value.get_type(schema)?).is_some() => Ok(TRIM_ITEMS.call(vec![value])),
         Some(_) => coerce(rtrim(vec![value]), schema),
         None if is_varchar(&value, schema) => Ok(NAMED_CAST.call(vec![value])),
         None => Ok(value),
@@ -289,7 +365,8 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<()> {
         }
         "__character" if call.args[1].as_literal().is_some_and(|it| it.to_string() == "0") => {
             let own = first.get_type(schema)?;
-            call.args[0] = convert(with_padding(first.clone(), schema)?, &own, &TEXT);
+            let wanted = item_type(&own).map_or(TEXT, |_| DataType::new_list(TEXT, true));
+            call.args[0] = convert(with_padding(first.clone(), schema)?, &own, &wanted);
             return Ok(());
         }
         "octet_length" => {
@@ -306,10 +383,7 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<()> {
     for value in &mut call.args[printed_from..] {
         *value = match value.get_type(schema)? {
             DataType::Boolean => PRINT.call(vec![std::mem::take(value)]),
-            own if own.is_string() => {
-                convert(with_padding(std::mem::take(value), schema)?, &own, &TEXT)
-            }
-            own => convert(std::mem::take(value), &own, &TEXT),
+            own => convert(with_padding(std::mem::take(value), schema)?, &own, &TEXT),
         };
     }
     Ok(())

@@ -39,6 +39,7 @@ const TOTAL_FUNCTIONS: &[&str] = &[
     "__character",
     "__first_present",
     "__range_key",
+    "__trim_items",
     "__trimmed",
     "__varying",
     "__with_spaces",

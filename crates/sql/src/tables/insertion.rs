@@ -282,6 +282,9 @@ impl Insertion {
             .unwrap_or_default();
         Ok(match rounding {
             _ if padded_width(self.field(position)) == Some(0) => {
+                // A cast would take off the spaces.
+                let is_alike = value.get_type(input).is_ok_and(|own| own.is_nested() == wanted.is_nested());
+                let value = if is_alike { value } else { cast(value, wanted.clone()) };
                 TO_CHARACTER.call(vec![value, lit(0_i64)])
             }
             _ if let Some(to_kind) = Kind::of(self.field(position)).and_then(Kind::cast) => {
