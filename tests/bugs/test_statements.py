@@ -180,6 +180,9 @@ def test_q82_a_column_that_is_shared_with_a_lateral_item_keeps_its_type(agree):
     column="a, a, count(*) FROM u GROUP BY ROLLUP (2, a)",
     alias="a AS p, a, count(*) FROM u GROUP BY p, ROLLUP (a)",
     grouping="id + a, id + a, grouping(id + a, id + a) FROM u GROUP BY CUBE (id + a, 2)",
+    idle_cast="a + id, a + id::int, count(*) FROM u GROUP BY ROLLUP (a + id, a + id::int)",
+    of_constant="a + 1::int, a + 1, count(*) FROM u GROUP BY CUBE (1, a + 1)",
+    twice="a, b, grouping(a) FROM u GROUP BY CUBE (1, a, u.a), b",
     wider_cast="a + id, a + id::bigint, count(*) FROM u GROUP BY ROLLUP (1, a + id::bigint)",
 )
 def test_q83_an_equal_key_that_is_written_out_is_the_first_item(agree, sql):

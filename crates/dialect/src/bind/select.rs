@@ -258,7 +258,7 @@ impl Binder<'_> {
             _ => self.key(written, "GROUP BY"),
         };
         let mut keys = |set: Vec<ast::Expr>| set.into_iter().map(&mut key).collect::<Result<_>>();
-        Ok(Expr::GroupingSet(match written {
+        let sets = match written {
             // Their parts are single keys, or they would have been spelled out.
             ast::Expr::Rollup(parts) => GroupingSet::Rollup(keys(parts.concat())?),
             ast::Expr::Cube(parts) => GroupingSet::Cube(keys(parts.concat())?),
@@ -266,6 +266,16 @@ impl Binder<'_> {
                 GroupingSet::GroupingSets(sets.into_iter().map(keys).collect::<Result<_>>()?)
             }
             plain => return key(plain),
+        };
+        // Keys that were spelled differently can turn out to be one.
+        Ok(Expr::GroupingSet(match sets {
+            GroupingSet::Rollup(keys) if !keys.iter().all_unique() => GroupingSet::GroupingSets(
+                (0..=keys.len()).map(|kept| keys[..kept].to_vec()).collect(),
+            ),
+            GroupingSet::Cube(keys) if !keys.iter().all_unique() => {
+                GroupingSet::GroupingSets(keys.into_iter().powerset().collect())
+            }
+            other => other,
         }))
     }
 

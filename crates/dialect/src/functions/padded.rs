@@ -31,9 +31,12 @@ pub static TO_CHARACTER: Function = LazyLock::new(|| {
 
 /// `__trim_items(array)` is the cast of an array of `char(n)` to one of `text`.
 pub static TRIM_ITEMS: Function = LazyLock::new(|| {
-    define("__trim_items", as_given, |types| Ok(types[0].clone()), |args, _| {
-        map_texts(&args[0], |text| text.trim_end_matches(' ').into())
-    })
+    define(
+        "__trim_items",
+        as_given,
+        |types| Ok(types[0].clone()),
+        |args, _| map_texts(&args[0], |text| text.trim_end_matches(' ').into()),
+    )
 });
 
 fn texts_and_width(types: &[DataType]) -> Option<Vec<DataType>> {

@@ -215,7 +215,9 @@ fn arguments(
             let width = lit(i64::from(width));
             return Ok(Some(Box::new(|text| TO_CHARACTER.call(vec![text, width]))));
         }
-        "array_agg" if let Some(finish) = collect_characters(&mut args[0], is_distinct, schema)? => {
+        "array_agg"
+            if let Some(finish) = collect_characters(&mut args[0], is_distinct, schema)? =>
+        {
             return Ok(Some(finish));
         }
         "count" | "approx_distinct" if is_distinct || name != "count" => equate(args, schema),

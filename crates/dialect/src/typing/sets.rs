@@ -166,7 +166,9 @@ pub fn align_characters(mut inputs: Vec<&mut Arc<LogicalPlan>>) -> Result<()> {
         for input in &mut inputs {
             let (schema, mut values) = (input.schema(), columns(input.schema()));
             let value = match (std::mem::take(&mut values[at]), &padded) {
-                (null, Some(wanted)) if null.get_type(schema)?.is_null() => cast(null, wanted.clone()),
+                (null, Some(wanted)) if null.get_type(schema)?.is_null() => {
+                    cast(null, wanted.clone())
+                }
                 (value, _) => value,
             };
             let value = match is_padded {

@@ -15,8 +15,9 @@ use super::implicit::{Meeting, is_quoted};
 use super::keys::Finish;
 use crate::algebra::{columns, named, project};
 use crate::functions::{
-    BYTE_LENGTH, BYTES, CONCATENATION, LIKE_PATTERN, NAMED_CAST, OVERLAY, PRINT, RESPELL_REGEX, TEXT,
-    TO_CHARACTER, TRIM_ITEMS, WITH_SPACES, failure, is_bytea, is_varying, item_type, padded_width,
+    BYTE_LENGTH, BYTES, CONCATENATION, LIKE_PATTERN, NAMED_CAST, OVERLAY, PRINT, RESPELL_REGEX,
+    TEXT, TO_CHARACTER, TRIM_ITEMS, WITH_SPACES, failure, is_bytea, is_varying, item_type,
+    padded_width,
 };
 
 fn text(constant: &str) -> Expr {
@@ -133,7 +134,9 @@ pub fn with_characters(
 fn carry_spaces(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<u32>> {
     let name = call.func.name();
     let carried = match name {
-        "make_array" | "struct" | "array_append" | "array_concat" | "array_prepend" => call.args.len(),
+        "make_array" | "struct" | "array_append" | "array_concat" | "array_prepend" => {
+            call.args.len()
+        }
         _ if call.func == *CONCATENATION => call.args.len(),
         "array_item" | "array_element" | "array_part" | "trim_array" => 1,
         "sort_list" | "array_compact" | "most_frequent" | "array_text" | "print" => 1,
@@ -146,7 +149,8 @@ fn carry_spaces(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<u
         }
         _ => 0,
     };
-    let mut typed = call.args.iter_mut().take(carried).filter(|it| !is_quoted(it) && !is_null(it)).peekable();
+    let mut typed =
+        call.args.iter_mut().take(carried).filter(|it| !is_quoted(it) && !is_null(it)).peekable();
     let is_padded = match typed.peek() {
         // An array of arrays is one of `text`.
         Some(first) if name == "make_array" && !first.get_type(schema)?.is_string() => false,
@@ -167,7 +171,8 @@ pub fn unnested(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut values = columns(&node.schema);
     for (at, list) in &node.list_type_columns {
         if padded_width(node.input.schema().field(*at)).is_some() {
-            let (items, at) = (&list.output_column, node.schema.index_of_column(&list.output_column)?);
+            let (items, at) =
+                (&list.output_column, node.schema.index_of_column(&list.output_column)?);
             values[at] = named(as_character(items.clone().into(), 0, &node.schema)?, items);
         }
     }
@@ -253,7 +258,11 @@ pub fn pick_character(
 }
 
 /// What makes an array of `char(n)` of the list that `array_agg` collects of this value.
-pub fn collect_characters(value: &mut Expr, is_distinct: bool, schema: &DFSchema) -> Result<Option<Finish>> {
+pub fn collect_characters(
+    value: &mut Expr,
+    is_distinct: bool,
+    schema: &DFSchema,
+) -> Result<Option<Finish>> {
     let mark = |list| TO_CHARACTER.call(vec![list, lit(0_i64)]);
     Ok(match width(value, schema)? {
         Some(_) if value.get_type(schema)? != TEXT => None,
@@ -271,7 +280,9 @@ pub fn collect_characters(value: &mut Expr, is_distinct: bool, schema: &DFSchema
 /// A `char(n)` as plain text. The value stays, and its field no longer has a width.
 pub fn without_padding(value: Expr, schema: &DFSchema) -> Result<Expr> {
     match width(&value, schema)? {
-        Some(_) if item_type(&value.get_type(schema)?).is_some() => Ok(TRIM_ITEMS.call(vec![value])),
+        Some(_) if item_type(&value.get_type(schema)?).is_some() => {
+            Ok(TRIM_ITEMS.call(vec![value]))
+        }
         Some(_) => coerce(rtrim(vec![value]), schema),
         None if is_varchar(&value, schema) => Ok(NAMED_CAST.call(vec![value])),
         None => Ok(value),

@@ -283,7 +283,8 @@ impl Insertion {
         Ok(match rounding {
             _ if padded_width(self.field(position)) == Some(0) => {
                 // A cast would take off the spaces.
-                let is_alike = value.get_type(input).is_ok_and(|own| own.is_nested() == wanted.is_nested());
+                let is_alike =
+                    value.get_type(input).is_ok_and(|own| own.is_nested() == wanted.is_nested());
                 let value = if is_alike { value } else { cast(value, wanted.clone()) };
                 TO_CHARACTER.call(vec![value, lit(0_i64)])
             }
