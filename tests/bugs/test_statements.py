@@ -251,8 +251,8 @@ SERIES_OF_T = "u t JOIN LATERAL generate_series(1, least(t.b, 3)) z (c) ON t.b =
         SELECT id, CASE WHEN b > 10 THEN (SELECT count(*) FROM w) END FROM t ORDER BY id""",
     view=f"""CREATE VIEW q84 AS SELECT c FROM {SERIES_OF_T};
         SELECT id FROM t WHERE a IS NOT NULL OR EXISTS (SELECT FROM q84 WHERE c = 2) ORDER BY id""",
-    both="""SELECT t.id, CASE WHEN t.b > 10 THEN CASE WHEN x.a <> 7 THEN (SELECT sum(y)
-            FROM u t, unnest(ARRAY[t.b + 10 / (7 - x.a)]) y) END END
+    both="""SELECT t.id, CASE WHEN t.b > 10 AND x.a <> 7 THEN (SELECT sum(y)
+            FROM u t, unnest(ARRAY[t.b + 10 / (7 - x.a)]) y) END
         FROM t, u x ORDER BY 1, 2""",
 )
 def test_q84_a_guarded_subquery_keeps_its_own_references(agree, sql):

@@ -6,6 +6,7 @@
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DFSchemaRef, Result};
+use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan, Operator, lit, when};
 
 use crate::algebra::{
@@ -105,7 +106,8 @@ struct Guards<'a> {
 
 impl Guards<'_> {
     fn assume(&mut self, condition: Expr) {
-        self.conditions.extend(repeatable(&condition));
+        self.conditions
+            .extend(repeatable(&condition).into_iter().flat_map(split_conjunction_owned));
     }
 
     fn within(&mut self, operand: &mut Expr) -> Result<()> {
