@@ -401,3 +401,13 @@ def test_q96_a_stored_time_does_not_lose_its_zone(agree):
         "CREATE TABLE q96c AS SELECT current_time AS x; SELECT right(x::text, 3) FROM q96c",
         or_refused=("0A000",),
     )
+
+
+@cases(
+    collected="""SELECT array_agg(x) FROM
+        (SELECT unnest(ARRAY[id, 0]) AS x FROM (SELECT id FROM u) y ORDER BY -id) z""",
+    wider="""SELECT array_agg(x + y) FROM (SELECT generate_series(1, 2) AS x, id AS y
+        FROM (SELECT id, a FROM u) y ORDER BY -id, 1) z""",
+)
+def test_q105_the_keys_of_an_order_have_names_of_their_own(agree, sql):
+    agree(sql)

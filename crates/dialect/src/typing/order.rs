@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{Column, RecursionUnnestOption, Result};
+use datafusion::common::{Column, DFSchema, RecursionUnnestOption, Result};
 use datafusion::datasource::source_as_provider;
 use datafusion::functions_nested::expr_fn::{array_length, gen_series};
 use datafusion::functions_table::generate_series::{GenerateSeriesTable, GenericSeriesState};
@@ -169,10 +169,10 @@ fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<
     let (may_grow, numbers_rows) = (search.may_grow, search.may_grow && search.numbers_rows);
     match plan {
         LogicalPlan::Sort(mut sort) => {
-            let (mut added, width) = (vec![], sort.input.schema().fields().len());
+            let (mut added, input) = (vec![], sort.input.schema().clone());
             for key in sort.expr.iter_mut().filter(|it| may_grow && it.expr.try_as_col().is_none())
             {
-                let name = key_name(width + added.len());
+                let name = key_name(&input, added.len());
                 added.push(named(std::mem::replace(&mut key.expr, name.clone().into()), &name));
             }
             sort.input = Arc::new(extend(take(sort.input), added)?);
@@ -202,7 +202,9 @@ fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<
             let mut values: Vec<_> = select.expr.iter().cloned().map(Expr::unalias).collect();
             for key in keys.iter().filter(|_| may_grow) {
                 if !values.contains(&key.expr) {
-                    select.expr.push(named(key.expr.clone(), &key_name(values.len())));
+                    select
+                        .expr
+                        .push(named(key.expr.clone(), &key_name(&select.schema, values.len())));
                     values.push(key.expr.clone());
                 }
             }
@@ -261,7 +263,7 @@ fn with_positions(node: Unnest) -> Result<(LogicalPlan, Vec<SortExpr>)> {
     // The items of a list of lists have no one position.
     let is_flat = options.recursions.iter().all(|it| it.depth == 1);
     for list in exec_columns.clone().into_iter().filter(|_| is_flat) {
-        let name = key_name(input.schema().fields().len() + lists.len());
+        let name = key_name(input.schema(), lists.len());
         let length = try_cast(array_length(list.into()), DataType::Int64);
         lists.push(named(gen_series(lit(1_i64), length, lit(1_i64)), &name));
         keys.push(Expr::from(name.clone()).sort(true, false));
@@ -274,7 +276,7 @@ fn with_positions(node: Unnest) -> Result<(LogicalPlan, Vec<SortExpr>)> {
 
 fn with_branch_numbers(node: Union) -> Result<LogicalPlan> {
     let mut names = node.schema.columns();
-    let name = key_name(names.len());
+    let name = key_name(&node.schema, 0);
     let number = |(input, at): (_, i64)| extend(take(input), vec![named(lit(at), &name)]);
     let inputs = node.inputs.into_iter().zip(0..).map(|it| number(it).map(Arc::new));
     let inputs = inputs.collect::<Result<_>>()?;
@@ -290,8 +292,11 @@ fn step_of(scan: &TableScan) -> Option<i64> {
     Some(*generator.as_any().downcast_ref::<GenericSeriesState<i64>>()?.step())
 }
 
-fn key_name(position: usize) -> Column {
-    Column::from_name(numbered("__order", position))
+/// The name of the nth key that is put beside these columns, among which may be earlier keys.
+fn key_name(beside: &DFSchema, nth: usize) -> Column {
+    let names = (0..).map(|number| numbered("__order", number));
+    let mut free = names.filter(|name| !beside.has_column_with_unqualified_name(name));
+    Column::from_name(free.nth(nth).unwrap_or_default())
 }
 
 /// The leading keys that are among the `values` of a plan's columns, as those columns.
