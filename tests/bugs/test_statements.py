@@ -411,3 +411,17 @@ def test_q96_a_stored_time_does_not_lose_its_zone(agree):
 )
 def test_q105_the_keys_of_an_order_have_names_of_their_own(agree, sql):
     agree(sql)
+
+
+@cases(
+    declared="""CREATE TABLE q106a (a interval(0), b time(0) DEFAULT '00:00:00.5', c time(3));
+        INSERT INTO q106a VALUES ('0.75 s', DEFAULT, '00:00:00.7556'); SELECT * FROM q106a""",
+    cast="""CREATE TABLE q106b AS SELECT ts::time(0) AS x, ts::time AS y FROM t LIMIT 0;
+        INSERT INTO q106b VALUES ('00:00:00.75', '00:00:00.75'); SELECT * FROM q106b""",
+    computed="""CREATE TABLE q106c AS SELECT max(ts::timestamp(0)) AS x FROM t;
+        INSERT INTO q106c VALUES ('2020-01-01 00:00:00.25'); SELECT * FROM q106c ORDER BY x""",
+    shared="""CREATE TABLE q106d AS SELECT n FROM t JOIN (SELECT 1.5 AS n) z USING (n);
+        INSERT INTO q106d VALUES (0.125); SELECT * FROM q106d ORDER BY n""",
+)
+def test_q106_a_column_rounds_exactly_if_its_precision_was_declared(agree, sql):
+    agree(sql)

@@ -89,7 +89,7 @@ pub struct ColumnRule {
     pub default: Option<String>,
 }
 
-/// What a `numeric` column does with a value that has more decimals than the column's type.
+/// What a column of numbers, times or intervals does with a value that has more decimals than the column's type.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Rounding {
     /// It rounds the value, unless it is a plain `numeric`.

@@ -66,7 +66,7 @@ pub use optimize::{optimize, parameter_types};
 pub use parse::{parse, tokenize, tokens_until_error};
 pub use plan::plan;
 pub use sampling::split_sample;
-pub use session::{CATALOG, SCHEMA, session_state};
+pub use session::{CATALOG, SCHEMA, rounded_time, session_state};
 pub use syntax::{
     MOST_DIMENSIONS, beyond_decimals, call, inner_arrays, macro_names, name_with_queries_in,
     without_dimensions, yields_rows,

@@ -4,8 +4,10 @@ use std::sync::{Arc, LazyLock};
 
 use datafusion::catalog::{CatalogProviderList, MemoryCatalogProviderList};
 use datafusion::common::{DFSchema, Result};
-use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
-use datafusion::logical_expr::{Expr, ScalarUDF};
+use datafusion::execution::{
+    FunctionRegistry, SessionState, SessionStateBuilder, SessionStateDefaults,
+};
+use datafusion::logical_expr::{Expr, ScalarUDF, lit};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
@@ -65,6 +67,11 @@ pub(crate) fn physical(expr: &Expr, schema: &DFSchema) -> Result<Arc<dyn Physica
 
 pub(crate) fn scalar_function(name: &str) -> Option<&'static Arc<ScalarUDF>> {
     TEMPLATE.scalar_functions().get(name)
+}
+
+/// A time or an interval with so many decimals of a second, for a plan as written.
+pub fn rounded_time(value: Expr, decimals: i8) -> Result<Expr> {
+    Ok(TEMPLATE.udf("time_round")?.call(vec![value, lit(i64::from(decimals))]))
 }
 
 pub fn is_aggregate(name: &str) -> bool {

@@ -18,7 +18,9 @@ use super::select::Clauses;
 use super::{Binder, distinctly_named};
 use crate::algebra::{columns, extend, join, named, one_row, project};
 use crate::error::raise;
-use crate::functions::{COALESCE, PROVISIONAL, failure, holds_plain_numeric, is_number};
+use crate::functions::{
+    COALESCE, NAMED_CAST, PROVISIONAL, failure, holds_plain_numeric, is_fraction, is_number,
+};
 use crate::names::{folded, numbered, type_name, unnumbered};
 use crate::syntax::{call, list_name, typed_series};
 use crate::typing::{common_type, final_type};
@@ -361,9 +363,12 @@ fn merged(
         |own: &DataType| common.as_ref().is_none_or(|it| type_name(it) == type_name(own));
     // Typing gives it the type of both, and then only the first branch is left.
     let widened = |own, other| when(lit(true), own).otherwise(lit(ScalarValue::try_from(other)?));
+    // Where two scales meet, none has been declared. The call tells `CREATE TABLE AS` so.
+    let has_two_scales = first != second && is_fraction(&first) && is_fraction(&second);
+    let own = |side| if has_two_scales { NAMED_CAST.call(vec![side]) } else { side };
     match kind {
-        JoinType::Inner | JoinType::Left if suffices(&first) => Ok(left),
-        JoinType::Inner | JoinType::Right if suffices(&second) => Ok(right),
+        JoinType::Inner | JoinType::Left if suffices(&first) => Ok(own(left)),
+        JoinType::Inner | JoinType::Right if suffices(&second) => Ok(own(right)),
         JoinType::Right => widened(right, &first),
         _ => widened(left, &second),
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, Schema};
+use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, Schema, TimeUnit};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
@@ -100,9 +100,11 @@ impl Creation {
             }
             let (stored, rounding) = match stored_type(&name, field.data_type())? {
                 computed if declared.rounding == Rounding::Never => {
-                    (with_plain_numerics(&computed), Rounding::ByType)
+                    (at_full_precision(&computed), Rounding::ByType)
                 }
-                stated if stated.is_decimal() || stated == plain_numeric() => {
+                stated
+                    if stated.is_decimal() || stated.is_temporal() || stated == plain_numeric() =>
+                {
                     (stated, declared.rounding)
                 }
                 other => (other, Rounding::ByType),
@@ -129,15 +131,18 @@ impl Creation {
     }
 }
 
-/// With a plain `numeric` for each decimal, at any depth.
-fn with_plain_numerics(data_type: &DataType) -> DataType {
+/// With a plain `numeric` for each decimal, and microseconds in each timestamp, at any depth.
+fn at_full_precision(data_type: &DataType) -> DataType {
     let inner = |it: &FieldRef| {
-        Arc::new(Field::clone(it).with_data_type(with_plain_numerics(it.data_type())))
+        Arc::new(Field::clone(it).with_data_type(at_full_precision(it.data_type())))
     };
     match data_type {
         DataType::List(item) => DataType::List(inner(item)),
         DataType::Map(entries, is_sorted) => DataType::Map(inner(entries), *is_sorted),
         DataType::Struct(fields) => DataType::Struct(fields.iter().map(inner).collect()),
+        DataType::Timestamp(TimeUnit::Second | TimeUnit::Millisecond, zone) => {
+            DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
+        }
         exact if exact.is_decimal() => plain_numeric(),
         other => other.clone(),
     }

@@ -35,7 +35,8 @@ impl Declared {
 
     pub fn as_type(written: &ast::DataType) -> Self {
         use ast::DataType::{
-            Char, CharVarying, Character, CharacterVarying, Dec, Decimal, Numeric, Varchar,
+            Char, CharVarying, Character, CharacterVarying, Dec, Decimal, Interval, Numeric, Time,
+            Varchar,
         };
         let rounding = match written {
             _ if let Some((precision, scale)) = beyond_decimals(written) => {
@@ -49,6 +50,9 @@ impl Declared {
             Numeric(ExactNumberInfo::None)
             | Decimal(ExactNumberInfo::None)
             | Dec(ExactNumberInfo::None) => Rounding::Never,
+            Time(Some(decimals), _) | Interval { precision: Some(decimals), .. } => {
+                Rounding::To(*decimals.min(&6) as i8)
+            }
             _ => Rounding::ByType,
         };
         let is_padded = matches!(written, Char(_) | Character(_));
@@ -154,6 +158,14 @@ impl Declared {
                 Self {
                     rounding: number(1).zip(number(2)).map_or(Rounding::Never, within),
                     ..Self::COMPUTED
+                }
+            }
+            Expr::ScalarFunction(call) if call.name() == "time_round" => {
+                let decimals =
+                    call.args.last().and_then(|it| it.as_literal()?.to_string().parse().ok());
+                Self {
+                    rounding: decimals.map_or(Rounding::ByType, Rounding::To),
+                    ..Self::default()
                 }
             }
             _ => Self::COMPUTED,

@@ -16,7 +16,8 @@ use itertools::Itertools;
 use pivotwell_catalog::{Layout, Rounding, Table, TableDefinition};
 use pivotwell_dialect::{
     FIT_DIGITS, FIT_LENGTH, FIT_SCALE, PROVISIONAL, SCHEMA, TO_CHARACTER, folded, is_plain_numeric,
-    padded_width, printed, provisional_type, quote_identifier, to_error, written_cast, written_in,
+    padded_width, printed, provisional_type, quote_identifier, rounded_time, to_error,
+    written_cast, written_in,
 };
 use pivotwell_dialect::{Json, Kind};
 use pivotwell_protocol::{Error, Result, SqlState};
@@ -290,6 +291,9 @@ impl Insertion {
             }
             _ if let Some(to_kind) = Kind::of(self.field(position)).and_then(Kind::cast) => {
                 to_kind.call(vec![written_cast(value, wanted.clone())])
+            }
+            Rounding::To(decimals) if wanted.is_temporal() => {
+                rounded_time(cast(value, wanted.clone()), decimals).map_err(to_error)?
             }
             Rounding::To(scale) => {
                 written_cast(cast(value, DataType::Decimal128(38, scale)), wanted.clone())
