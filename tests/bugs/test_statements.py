@@ -425,3 +425,11 @@ def test_q105_the_keys_of_an_order_have_names_of_their_own(agree, sql):
 )
 def test_q106_a_column_rounds_exactly_if_its_precision_was_declared(agree, sql):
     agree(sql)
+
+
+@cases(
+    length="max(length(lpad('a', (random() * 2)::int - 1)))",
+    name="max(quote_ident(CASE WHEN random() < 0.5 THEN 'A' END))",
+)
+def test_q107_a_volatile_argument_is_computed_once(agree, sql):
+    agree(f"SELECT {sql} FROM generate_series(1, 500)")

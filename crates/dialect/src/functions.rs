@@ -82,7 +82,7 @@ pub use self::sorting::{
 };
 pub use self::stock::{stock_roles, with_decimals};
 pub use self::strings::OVERLAY;
-pub use self::text::quote_name;
+pub use self::text::{AT_LEAST_ZERO, quote_name};
 use crate::error::raise;
 
 type Function = LazyLock<Arc<ScalarUDF>>;

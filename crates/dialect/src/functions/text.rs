@@ -1,16 +1,15 @@
-//! `format` and `pg_size_pretty`.
+//! `format`, `quote_ident` and `pg_size_pretty`.
 
 use std::num::IntErrorKind;
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray};
+use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, StringViewArray};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DataFusionError, Result};
 use num_bigint::BigUint;
 use pivotwell_protocol::{Error, SqlState};
 
-use super::arguments::failure;
-use super::arguments::strictly;
+use super::arguments::{INTEGER, TEXT, failure, strictly, taking};
 use super::casts::to_number;
 use super::decimal::Rounding;
 use super::number::{Number, Numbers, is_number, plain_numeric};
@@ -18,7 +17,7 @@ use super::{Definition, Function, define};
 use crate::error::{out_of_range, raise};
 use crate::size;
 
-pub const ALL: [&Function; 2] = [&FORMAT, &PRETTY_SIZE];
+pub const ALL: [&Function; 4] = [&FORMAT, &PRETTY_SIZE, &QUOTE_IDENT, &AT_LEAST_ZERO];
 
 pub fn all_text(types: &[DataType]) -> Option<Vec<DataType>> {
     Some(vec![DataType::Utf8View; types.len()])
@@ -165,6 +164,25 @@ pub fn quote_name(name: &str) -> String {
     let is_reserved = || RESERVED.split_whitespace().any(|word| word == name);
     if is_plain && !is_reserved() { name.into() } else { crate::names::quote_identifier(name) }
 }
+
+static QUOTE_IDENT: Function = LazyLock::new(|| {
+    define(
+        "quote_ident",
+        |types| taking(types, &[TEXT], 1),
+        |_| Ok(TEXT),
+        |args, _| strictly::<StringViewArray, _>(args, |row| Ok(Some(quote_name(row.text(0))))),
+    )
+});
+
+/// The length of `lpad` or `rpad`. DataFusion takes a negative one for a huge one.
+pub static AT_LEAST_ZERO: Function = LazyLock::new(|| {
+    define(
+        "__at_least_zero",
+        |_| Some(vec![INTEGER]),
+        |_| Ok(INTEGER),
+        |args, _| strictly::<Int64Array, _>(args, |row| Ok(Some(row.integer(0).max(0)))),
+    )
+});
 
 static PRETTY_SIZE: Function = LazyLock::new(|| {
     define(

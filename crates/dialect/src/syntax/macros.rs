@@ -41,7 +41,6 @@ const MACROS: &[(&str, usize, &str)] = &[
     ("json_array_elements_text", 1, "unnest(json_elements_text($1))"),
     ("json_array_length", 1, "cardinality(json_elements($1))"),
     ("json_object_keys", 1, "unnest(json_keys($1))"),
-    ("quote_ident", 1, "CASE WHEN $1 IS NOT NULL THEN format('%I', btrim($1, '')) END"),
     ("quote_literal", 1, "nullif(format('%L', CAST($1 AS text)), 'NULL')"),
     ("quote_nullable", 1, "format('%L', CAST($1 AS text))"),
     ("regexp_matches", 2, "unnest(regexp_all($1, $2))"),

@@ -23,8 +23,8 @@ use crate::aggregates::{SUM_BIGINT, SUM_REAL, of_exact_numbers};
 use crate::error::raise;
 use crate::functions::time::{INTERVAL, INTERVAL_SPAN};
 use crate::functions::{
-    COALESCE, Decimal, FIRST_PRESENT, MULTIPLY, ORDER_KEY, TO_BYTEA, TO_TEXT, TRIMMED,
-    holds_plain_numeric, is_fraction, is_number, plain_numeric, with_replaced,
+    AT_LEAST_ZERO, COALESCE, Decimal, FIRST_PRESENT, MULTIPLY, ORDER_KEY, TO_BYTEA, TO_TEXT,
+    TRIMMED, holds_plain_numeric, is_fraction, is_number, plain_numeric, with_replaced,
 };
 use crate::local_time::casts_time;
 
@@ -518,12 +518,11 @@ fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
             let cast = if name == "cast_to_type" { cast } else { try_cast };
             return typed(cast(value.clone(), to), schema);
         }
-        // DataFusion takes a negative length for a huge one.
         "lpad" | "rpad"
             if call.args.len() > 1 && call.args[1].get_type(schema)?.is_signed_integer() =>
         {
             let length = cast(std::mem::take(&mut call.args[1]), DataType::Int64);
-            call.args[1] = when(length.clone().lt(lit(0_i64)), lit(0_i64)).otherwise(length)?;
+            call.args[1] = AT_LEAST_ZERO.call(vec![length]);
         }
         _ => {}
     }

@@ -36,6 +36,7 @@ const TIE_BLIND_WINDOWS: &[&str] = &["cume_dist", "dense_rank", "percent_rank", 
 
 /// Scalar functions that have a result for all arguments of the right types.
 const TOTAL_FUNCTIONS: &[&str] = &[
+    "__at_least_zero",
     "__character",
     "__first_present",
     "__range_key",
