@@ -433,3 +433,11 @@ def test_q106_a_column_rounds_exactly_if_its_precision_was_declared(agree, sql):
 )
 def test_q107_a_volatile_argument_is_computed_once(agree, sql):
     agree(f"SELECT {sql} FROM generate_series(1, 500)")
+
+
+@cases(
+    alias="SELECT id, (SELECT max(t.b + public.t.a) FROM u t) FROM t ORDER BY id",
+    view="CREATE VIEW q108 AS SELECT a FROM u; SELECT public.q108.a FROM q108 ORDER BY 1",
+)
+def test_q108_a_name_with_a_schema_means_no_alias(agree, sql):
+    agree(sql)

@@ -206,6 +206,10 @@ impl Binder<'_> {
                 | TableFactor::Function { .. }
                 | TableFactor::Table { args: Some(_), .. }
         );
+        let own_name = match &table {
+            TableFactor::Table { name, .. } => crate::table_name(name).map(|(_, own)| own),
+            _ => None,
+        };
         let (plan, alias) = match table {
             TableFactor::NestedJoin { table_with_joins, alias: None } => {
                 return self.joined(*table_with_joins, before);
@@ -243,7 +247,12 @@ impl Binder<'_> {
                 (format!("unnamed_{}", earlier + 1), plan)
             }
         };
-        let mut table = self.called(TableReference::bare(&*name), plan)?;
+        // An alias is in no schema, so `public.t` looks past it. A view always has its name for one.
+        let reference = match own_name.is_some_and(|own| unnumbered(&own) == name) {
+            true => TableReference::bare(&*name),
+            false => TableReference::partial("", &*name),
+        };
+        let mut table = self.called(reference, plan)?;
         if let ([only], true) = (&table.scope.columns[..], is_function) {
             table.scope.functions.push(Entry { name, ..only.clone() });
         }
