@@ -441,3 +441,12 @@ def test_q107_a_volatile_argument_is_computed_once(agree, sql):
 )
 def test_q108_a_name_with_a_schema_means_no_alias(agree, sql):
     agree(sql)
+
+
+@cases(
+    values="a = ANY (VALUES (1), (2)), a <> ALL (VALUES (9)), (VALUES (a)) + 1",
+    union="a = ANY ((SELECT 1) UNION (SELECT 2)), ((SELECT a) INTERSECT (SELECT 2))",
+    strings=r"substring('ab2' FROM E'2'), substring('abc' FROM $$b.$$), U&'\0041' || a",
+)
+def test_q109_a_subquery_or_a_string_has_all_of_its_spellings(agree, sql):
+    agree(f"SELECT {sql} FROM t ORDER BY id")

@@ -14,6 +14,9 @@ pub fn join_constants(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> 
     // In `OPTIONS ('name' 'value')`, one string does follow another.
     let mut has_options = false;
     for mut token in tokens {
+        if let Token::UnicodeStringLiteral(text) = &mut token.token {
+            token.token = Token::EscapedStringLiteral(std::mem::take(text));
+        }
         let (last, span) = (kept.last_mut().map(|last| &mut last.token), token.span);
         match (last, &mut token.token) {
             (_, Token::Whitespace(space)) => {

@@ -42,9 +42,12 @@ impl Dialect for Counted {
         TypeId::of::<GenericDialect>()
     }
 
-    fn parse_prefix(&self, _: &mut Parser) -> Option<Result<Expr, ParserError>> {
+    fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         self.steps_left.update(|steps| steps.saturating_sub(1));
-        self.is_spent().then_some(Err(ParserError::RecursionLimitExceeded))
+        if self.is_spent() {
+            return Some(Err(ParserError::RecursionLimitExceeded));
+        }
+        begins_subquery(parser).then(|| parser.parse_query().map(Expr::Subquery))
     }
 
     /// The parser takes `IN ((SELECT …), 2)` for one subquery, and stumbles over its comma.
@@ -114,6 +117,25 @@ impl Dialect for Counted {
         supports_key_column_option supports_comma_separated_trim supports_cte_without_as
         supports_select_item_multi_column_alias supports_xml_expressions
     }
+}
+
+/// The parser knows a subquery by `(SELECT` or `(WITH`, and so misses `(VALUES …)` and `((SELECT …) UNION …)`.
+fn begins_subquery(parser: &Parser) -> bool {
+    let ahead = |count| &parser.token_at(parser.index() + count).token;
+    let is = |count, words: &[Keyword]| matches!(ahead(count), Token::Word(it) if words.contains(&it.keyword));
+    if parser.get_current_token().token != Token::LParen {
+        return false;
+    }
+    if *ahead(0) != Token::LParen || !is(1, &[Keyword::SELECT, Keyword::VALUES, Keyword::WITH]) {
+        return is(0, &[Keyword::VALUES]) && *ahead(1) == Token::LParen;
+    }
+    let mut depth = 0;
+    let end = (0..).find(|&count| {
+        depth +=
+            i32::from(*ahead(count) == Token::LParen) - i32::from(*ahead(count) == Token::RParen);
+        depth == 0 || *ahead(count) == Token::EOF
+    });
+    end.is_some_and(|end| is(end + 1, &[Keyword::UNION, Keyword::INTERSECT, Keyword::EXCEPT]))
 }
 
 /// What follows `IN (`.

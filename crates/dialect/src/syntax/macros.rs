@@ -252,8 +252,11 @@ fn is_text(expr: &Expr) -> bool {
 
 pub fn quoted(expr: &Expr) -> Option<&str> {
     let Expr::Value(constant) = expr else { return None };
-    let Value::SingleQuotedString(text) = &constant.value else { return None };
-    Some(text)
+    match &constant.value {
+        Value::SingleQuotedString(text) | Value::EscapedStringLiteral(text) => Some(text),
+        Value::DollarQuotedString(quoted) => Some(&quoted.value),
+        _ => None,
+    }
 }
 
 /// Turns `'{a,b}'` into `ARRAY['a', 'b']`.
