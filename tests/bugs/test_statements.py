@@ -450,3 +450,10 @@ def test_q108_a_name_with_a_schema_means_no_alias(agree, sql):
 )
 def test_q109_a_subquery_or_a_string_has_all_of_its_spellings(agree, sql):
     agree(f"SELECT {sql} FROM t ORDER BY id")
+
+
+def test_q110_a_cast_or_a_subquery_has_the_name_that_postgres_gives_it(ours, referee):
+    sql = """SELECT 'a'::char(2), 'a'::"char", (SELECT max(b) FROM u UNION SELECT 20), (VALUES (1)),
+        '1'::interval second(1), '01:00'::time without time zone"""
+    got, expected = ([it.name for it in db.execute(sql).description] for db in (ours, referee))
+    assert got == expected

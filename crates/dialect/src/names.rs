@@ -97,10 +97,7 @@ fn strong_name(expr: &Expr) -> Option<String> {
         }
         Expr::CompoundFieldAccess { root, .. } => return strong_name(root),
         Expr::Case { else_result, .. } => return strong_name(else_result.as_ref()?),
-        Expr::Subquery(query) => match query.body.as_ref() {
-            SetExpr::Select(select) => return of_item(select.projection.first()?),
-            _ => return None,
-        },
+        Expr::Subquery(query) => return first_name(&query.body),
         Expr::Exists { negated: false, .. } => "exists",
         Expr::Extract { .. } => "extract",
         Expr::Substring { shorthand: true, .. } => "substr",
@@ -118,6 +115,16 @@ fn strong_name(expr: &Expr) -> Option<String> {
         _ => return None,
     };
     Some(keyword.into())
+}
+
+fn first_name(query: &SetExpr) -> Option<String> {
+    match query {
+        SetExpr::Select(select) => of_item(select.projection.first()?),
+        SetExpr::Query(inner) => first_name(&inner.body),
+        SetExpr::SetOperation { left, .. } => first_name(left),
+        SetExpr::Values(_) => Some("column1".into()),
+        _ => None,
+    }
 }
 
 fn weak_name(expr: &Expr) -> Option<String> {
@@ -138,7 +145,11 @@ fn weak_name(expr: &Expr) -> Option<String> {
         "float" | "double" | "double precision" => "float8",
         "decimal" => "numeric",
         "boolean" => "bool",
-        "character varying" => "varchar",
+        "char" | "character" => "bpchar",
+        "\"char\"" => "char",
+        "time without time zone" => "time",
+        "interval second" => "interval",
+        "char varying" | "character varying" => "varchar",
         "timestamp with time zone" => "timestamptz",
         "timestamp without time zone" => "timestamp",
         other => other,
