@@ -15,7 +15,7 @@ import sys
 import tempfile
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
@@ -405,44 +405,61 @@ def verdict(ours: Answer | str, expected: Answer | str) -> str:
 
 
 @contextmanager
+def engine(folder: Path, **options) -> Iterator[psycopg.Connection]:
+    with (
+        Cluster(folder, workers=2, memory="512MiB", disk="1GiB", **options) as cluster,
+        psycopg.connect(cluster.url, autocommit=True) as connection,
+    ):
+        connection.execute(TABLES)
+        yield connection
+
+
+@contextmanager
 def servers(folder: Path) -> Iterator[list[psycopg.Connection]]:
     postgres = Postgres(timezone="UTC")
     try:
         with (
-            Cluster(folder, workers=2, memory="512MiB", disk="1GiB") as cluster,
-            psycopg.connect(cluster.url, autocommit=True) as ours,
+            engine(folder) as ours,
             psycopg.connect(postgres.url, autocommit=True, options="-c jit=off") as referee,
         ):
-            for connection in (ours, referee):
-                connection.execute(TABLES)
+            referee.execute(TABLES)
             yield [ours, referee]
     finally:
         postgres.close()
 
 
-def fuzz(folder: Path, seeds: range) -> Iterator[tuple[str, str]]:
-    """Each statement's verdict, and what shows it."""
-    with servers(folder) as both:
+def fuzz(folder: Path, seeds: range, earlier: Path | None = None) -> Iterator[tuple[str, str]]:
+    """Each statement's verdict, and what shows it.
+
+    A statement has regressed if we have an error where the `earlier` program is right.
+    """
+    with (
+        servers(folder) as both,
+        engine(folder / "earlier", program=earlier) if earlier else nullcontext() as then,
+    ):
         for seed in seeds:
             script = draw(seed)
             ours, expected = (outcome(connection, script) for connection in both)
-            shown = f"{seed}: {'; '.join(script)}\n  ours {ours}\n  PostgreSQL {expected}"
-            yield verdict(ours, expected), shown
+            found = verdict(ours, expected)
+            if then and found in ("refused", "failed"):
+                found = "regressed" if verdict(outcome(then, script), expected) == "same" else found
+            yield found, f"{seed}: {'; '.join(script)}\n  ours {ours}\n  PostgreSQL {expected}"
 
 
 def main() -> bool:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--statements", type=int, default=2000)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--earlier", type=Path, help="a program that must not answer more")
     options, tally = parser.parse_args(), Counter()
     seeds = range(options.seed, options.seed + options.statements)
     with tempfile.TemporaryDirectory(prefix="pivotwell-statements-") as scratch:
-        for found, shown in fuzz(Path(scratch), seeds):
+        for found, shown in fuzz(Path(scratch), seeds, options.earlier):
             tally[found] += 1
             if found not in ("same", "invalid"):
                 print(found, shown, flush=True)
     print(dict(tally))
-    return not any(tally[found] for found in (*SILENT, "failed"))
+    return not any(tally[found] for found in (*SILENT, "failed", "regressed"))
 
 
 if __name__ == "__main__":

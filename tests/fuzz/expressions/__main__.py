@@ -23,12 +23,13 @@ def main() -> bool:
     add("--zone", default="UTC", help="the time zone of both sessions")
     add("--show", nargs="+", choices=VERDICTS, default=[v for v in VERDICTS if v not in ALLOWED])
     add("--examples", type=int, default=3, help="for each root and verdict")
+    add("--earlier", type=Path, help="a program that must not answer more")
     add("--forms", action="store_true", help="only list the forms that we share and refuse")
     add("--sql", nargs="+", help="only compare these select lists, which may go on with FROM")
     options = parser.parse_args()
     with (
         tempfile.TemporaryDirectory(prefix="pivotwell-expressions-") as scratch,
-        run.servers(Path(scratch), options.zone) as both,
+        run.servers(Path(scratch), options.zone, options.earlier) as both,
     ):
         if options.sql:
             return compare(both, [f"SELECT {sql}" for sql in options.sql])

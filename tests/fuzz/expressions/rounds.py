@@ -33,6 +33,7 @@ VERDICTS = {
     "internal": "an internal error",
     "error": "an error in the data, where PostgreSQL has a value",
     "refused": "we do not have the expression",
+    "regressed": "an error, where the earlier program has the right value",
 }
 #: These tell the user that there is no answer, so they mislead nobody.
 ALLOWED = ("error", "refused")
@@ -107,8 +108,10 @@ class Term:
 
 
 class Round:
-    def __init__(self, seed: int, ours: Pivotwell, referee: Referee):
-        self.tally = Tally()
+    def __init__(
+        self, seed: int, ours: Pivotwell, referee: Referee, earlier: Pivotwell | None = None
+    ):
+        self.tally, self._earlier = Tally(), earlier
         self._chance, self._ours, self._referee = Random(seed), ours, referee
         self._table = f"t{seed}"
         self._columns: dict[str, list[str]] = defaultdict(list)
@@ -142,7 +145,15 @@ class Round:
 
     def _on_both(self, sql: str) -> None:
         self._referee.connection.execute(sql)
-        self._ours.connection.execute(sql)
+        for engine in filter(None, (self._ours, self._earlier)):
+            engine.connection.execute(sql)
+
+    def _asking_earlier(self, ask: Callable[[], Answer]) -> Answer:
+        ours, self._ours = self._ours, self._earlier
+        try:
+            return ask()
+        finally:
+            self._ours = ours
 
     def is_shared(self, form: Form) -> bool:
         """Whether we take the form with columns, or with constants after its first argument."""
@@ -152,8 +163,9 @@ class Round:
             sql = f"SELECT {_filled(form, arguments)} FROM {self._table} WHERE false"
             if form.role == "query":
                 sql = self._sampled(_filled(form, arguments), {0})
-            if verdict(self._ours.columns(sql)[0], Answer()) != "refused":
-                return True
+            for engine in filter(None, (self._ours, self._earlier)):
+                if verdict(engine.columns(sql)[0], Answer()) != "refused":
+                    return True
         return False
 
     def play(self, forms: list[Form], count: int) -> None:
@@ -295,12 +307,15 @@ class Round:
         for case, ours in answers.items():
             theirs = expected[case]
             found = verdict(ours, theirs)
+            if self._earlier and ours.state and not theirs.state:
+                then = self._asking_earlier(lambda case=case: ask([case])[0])
+                found = "regressed" if verdict(then, theirs) == "same" else found
             self.tally.counts[mode] += 1
             if found != "same":
                 unsound.add(case)
                 asked = (operands or {}).get(case, [])
                 differing = Case(form, texts[case], ours, theirs, self._referee, asked)
-                if found not in ALLOWED and (why := excuse(differing)):
+                if found not in (*ALLOWED, "regressed") and (why := excuse(differing)):
                     self.tally.excused[why] += 1
                     continue
                 self.tally.found[found, form.name] += 1
