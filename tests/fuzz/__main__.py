@@ -26,13 +26,14 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1, help="of the first round")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="clusters at once")
     parser.add_argument("--replay", metavar="ROUND.QUERY", help="runs one query 20 times")
+    parser.add_argument("--steady", action="store_true", help="replays with no volatile queries")
     options = parser.parse_args()
 
     folder = Path(tempfile.mkdtemp(prefix="pivotwell-fuzz-"))
     started = time.monotonic()
     if options.replay:
         seed, number = map(int, options.replay.split("."))
-        tally = play(folder, [seed], [number] * 20)
+        tally = play(folder, [seed], [number] * 20, options.steady)
         print(*tally.failures[:1])
     else:
         rounds = math.ceil(options.queries / QUERIES_PER_ROUND)

@@ -53,11 +53,15 @@ class Tally:
         return "\n".join(lines)
 
 
-def play(folder: Path, seeds: Iterable[int], queries=range(QUERIES_PER_ROUND)) -> Tally:
+def play(
+    folder: Path, seeds: Iterable[int], queries=range(QUERIES_PER_ROUND), steady: bool = False
+) -> Tally:
+    """If `steady`, no round has volatile queries, as before there were any."""
     tally = Tally()
     with Cluster(folder / "cluster", allow=[folder]) as cluster:
         for seed in seeds:
-            _play_round(cluster, folder / f"round-{seed}", seed, queries, tally)
+            volatile = seed >= FIRST_VOLATILE_SEED and seed % 2 == 1 and not steady
+            _play_round(cluster, folder / f"round-{seed}", seed, queries, volatile, tally)
             if dead := next((node for node in cluster.nodes if not node.alive), None):
                 last_words = cluster.log_of(dead)[-2000:]
                 tally.failures.append(f"{dead.name} died in round {seed}:\n{last_words}")
@@ -66,8 +70,10 @@ def play(folder: Path, seeds: Iterable[int], queries=range(QUERIES_PER_ROUND)) -
     return tally
 
 
-def _play_round(cluster: Cluster, folder: Path, seed: int, queries, tally: Tally) -> None:
-    rng, volatile = Random(seed), seed >= FIRST_VOLATILE_SEED and seed % 2 == 1
+def _play_round(
+    cluster: Cluster, folder: Path, seed: int, queries, volatile: bool, tally: Tally
+) -> None:
+    rng = Random(seed)
     tables = [write_table(rng, folder / f"t{number}") for number in range(_TABLES_PER_ROUND)]
     failures_before = len(tally.failures)
     with Database(cluster, DataSet(folder), oracle_threads=1) as database:
