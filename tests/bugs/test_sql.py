@@ -849,6 +849,8 @@ CODES = "(SELECT array_agg(c ORDER BY c) AS x FROM codes) z"
     taken_out=f"SELECT x[1], x[1] || '|', x[2:], y, y = 'a' FROM {CODES}, unnest(x) y ORDER BY y",
     compared=f"""SELECT 'a ' = ANY (x), v = ANY (x), x = '{{a,b}}', x @> '{{a}}',
         array_position(x, 'b '), x IN (SELECT ARRAY['a'::char(2), 'b']) FROM {CODES}, codes""",
+    square="""SELECT x, unnest(x), x[2][1]
+        FROM (SELECT array_agg(ARRAY[c] ORDER BY c) AS x FROM codes) z""",
     picked="""SELECT mode() WITHIN GROUP (ORDER BY c), percentile_disc(1) WITHIN GROUP (ORDER BY c)
         FROM codes""",
     grouped="""SELECT count(DISTINCT x), count(x) FROM (SELECT ARRAY[c] AS x FROM codes

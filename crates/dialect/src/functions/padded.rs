@@ -9,12 +9,14 @@ use std::borrow::Cow;
 use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{ArrayRef, AsArray, ListArray, StringViewArray};
+use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, Field, Int64Type};
 use datafusion::common::Result;
 
 use super::arguments::{INTEGER, TEXT, strictly, taking};
 use super::arrays::{as_list, item_type};
 use super::{Function, as_given, define};
+use crate::local_time::innermost;
 
 const WIDTH: &str = "pivotwell.padded_width";
 const VARYING: &str = "pivotwell.varying";
@@ -35,7 +37,7 @@ pub static TRIM_ITEMS: Function = LazyLock::new(|| {
         "__trim_items",
         as_given,
         |types| Ok(types[0].clone()),
-        |args, _| map_texts(&args[0], |text| text.trim_end_matches(' ').into()),
+        |args, _| map_texts(&args[0], &|text| text.trim_end_matches(' ').into()),
     )
 });
 
@@ -44,25 +46,24 @@ fn texts_and_width(types: &[DataType]) -> Option<Vec<DataType>> {
 }
 
 fn same_texts(types: &[DataType]) -> Result<DataType> {
-    Ok(item_type(&types[0]).map_or(TEXT, |_| DataType::new_list(TEXT, true)))
+    let is_array = item_type(&types[0]).is_some() && innermost(&types[0]).is_string();
+    Ok(if is_array { types[0].clone() } else { TEXT })
 }
 
 /// The width is a constant.
 fn each_text(args: &[ArrayRef], change: fn(&str, i64) -> Cow<'_, str>) -> Result<ArrayRef> {
     let width = args[1].as_primitive::<Int64Type>().values().first().copied().unwrap_or_default();
-    map_texts(&args[0], |text| change(text, width))
+    map_texts(&args[0], &|text| change(text, width))
 }
 
-fn map_texts(values: &ArrayRef, change: impl Fn(&str) -> Cow<'_, str>) -> Result<ArrayRef> {
-    let changed = |texts: &ArrayRef| -> ArrayRef {
-        let texts = texts.as_string_view().iter().map(|text| text.map(&change));
-        Arc::new(texts.collect::<StringViewArray>())
-    };
-    if item_type(values.data_type()).is_none() {
-        return Ok(changed(values));
+fn map_texts(values: &ArrayRef, change: &dyn Fn(&str) -> Cow<'_, str>) -> Result<ArrayRef> {
+    if item_type(values.data_type()).is_some() {
+        let (item, offsets, items, nulls) = as_list(values)?.into_parts();
+        return Ok(Arc::new(ListArray::try_new(item, offsets, map_texts(&items, change)?, nulls)?));
     }
-    let (item, offsets, items, nulls) = as_list(values)?.into_parts();
-    Ok(Arc::new(ListArray::try_new(item, offsets, changed(&items), nulls)?))
+    let texts = cast(values, &TEXT)?;
+    let texts: StringViewArray = texts.as_string_view().iter().map(|it| it.map(change)).collect();
+    Ok(cast(&texts, values.data_type())?)
 }
 
 /// `__varying(text, n)` is the cast to `varchar(n)`.

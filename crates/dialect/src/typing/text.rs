@@ -19,6 +19,7 @@ use crate::functions::{
     TEXT, TO_CHARACTER, TRIM_ITEMS, WITH_SPACES, failure, is_bytea, is_varying, item_type,
     padded_width,
 };
+use crate::local_time::innermost;
 
 fn text(constant: &str) -> Expr {
     lit(ScalarValue::Utf8View(Some(constant.into())))
@@ -69,7 +70,7 @@ fn as_character(text: Expr, width: u32, schema: &DFSchema) -> Result<Expr> {
 
 /// Whether it is text, or an array of it.
 pub fn holds_text(data_type: &DataType) -> bool {
-    item_type(data_type).unwrap_or(data_type).is_string()
+    innermost(data_type).is_string()
 }
 
 pub fn has_own_spaces(value: &Expr, schema: &DFSchema) -> bool {
@@ -138,7 +139,7 @@ fn carry_spaces(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<u
             call.args.len()
         }
         _ if call.func == *CONCATENATION => call.args.len(),
-        "array_item" | "array_element" | "array_part" | "trim_array" => 1,
+        "array_item" | "array_element" | "array_part" | "trim_array" | "__items" => 1,
         "sort_list" | "array_compact" | "most_frequent" | "array_text" | "print" => 1,
         "any_item" | "item_position" | "item_positions" | "replace_items" => {
             if let [list, value, ..] = &mut call.args[..] {
@@ -152,8 +153,6 @@ fn carry_spaces(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<u
     let mut typed =
         call.args.iter_mut().take(carried).filter(|it| !is_quoted(it) && !is_null(it)).peekable();
     let is_padded = match typed.peek() {
-        // An array of arrays is one of `text`.
-        Some(first) if name == "make_array" && !first.get_type(schema)?.is_string() => false,
         Some(first) => name == "struct" || width(first, schema)?.is_some(),
         None => false,
     };
@@ -265,7 +264,7 @@ pub fn collect_characters(
 ) -> Result<Option<Finish>> {
     let mark = |list| TO_CHARACTER.call(vec![list, lit(0_i64)]);
     Ok(match width(value, schema)? {
-        Some(_) if value.get_type(schema)? != TEXT => None,
+        Some(_) if !holds_text(&value.get_type(schema)?) => None,
         Some(TRIMMED) if !is_distinct => {
             *value = NAMED_CAST.call(vec![with_padding(std::mem::take(value), schema)?]);
             Some(Box::new(mark))
@@ -376,7 +375,7 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<()> {
         }
         "__character" if call.args[1].as_literal().is_some_and(|it| it.to_string() == "0") => {
             let own = first.get_type(schema)?;
-            let wanted = item_type(&own).map_or(TEXT, |_| DataType::new_list(TEXT, true));
+            let wanted = if own.is_nested() && holds_text(&own) { own.clone() } else { TEXT };
             call.args[0] = convert(with_padding(first.clone(), schema)?, &own, &wanted);
             return Ok(());
         }
