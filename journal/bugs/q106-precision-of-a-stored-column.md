@@ -11,4 +11,4 @@ shared column of two scales counts as computed.
 
 **Test.** `test_q106_…` in `tests/bugs/test_statements.py`.
 
-**Cost.** As in PostgreSQL, `GROUP BY` such a shared column no longer lets its left side be selected.
+**Cost.** None.

@@ -168,6 +168,12 @@ impl Binder<'_> {
                 Expr::Column(column) => column,
                 computed => {
                     let column = Column::new(Some(TableReference::bare(tables)), &name);
+                    if let Expr::ScalarFunction(call) = &computed
+                        && let [Expr::Column(side)] = &call.args[..]
+                    {
+                        let (key, columns) = (vec![column.clone()], vec![side.clone()]);
+                        scope.dependencies.push(Dependency { key, columns });
+                    }
                     plan = extend(plan, vec![named(computed, &column)])?;
                     column
                 }
