@@ -191,7 +191,7 @@ def test_q83_an_equal_key_that_is_written_out_is_the_first_item(agree, sql):
 
 
 KEYED = """DROP TABLE IF EXISTS q79 CASCADE;
-    CREATE TABLE q79 (id int PRIMARY KEY, name text, price numeric, code int UNIQUE, note jsonb);
+    CREATE TABLE q79 (id int PRIMARY KEY, name text, price numeric, code int UNIQUE, note json);
     INSERT INTO q79 VALUES (2, 'two', 1.50, NULL, '[2]'), (9, 'nine', 2, NULL, '{}')"""
 
 

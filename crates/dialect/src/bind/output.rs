@@ -20,7 +20,7 @@ use datafusion::logical_expr::utils::{
 };
 use datafusion::logical_expr::{
     Aggregate, Distinct, Expr, ExprSchemable, GroupingSet, LogicalPlan, LogicalPlanBuilder, Sort,
-    SortExpr, Window, lit,
+    SortExpr, Window, cast, lit,
 };
 use itertools::Itertools;
 use pivotwell_protocol::{Error, SqlState};
@@ -32,7 +32,7 @@ use crate::algebra::{
     aggregate, columns, contains, extend, filter, named, number_rows, project, reads_only, replace,
 };
 use crate::error::{position, raise};
-use crate::functions::{failure, item_type};
+use crate::functions::{Json, PRINT, failure, item_type};
 use crate::names::numbered;
 use crate::subquery::{is_outer, is_subquery, subquery_of};
 
@@ -106,7 +106,7 @@ impl Output {
         self.exprs().try_for_each(|expr| as_columns(mem::take(expr), computed).map(|it| *expr = it))
     }
 
-    fn group(&mut self, shared: Vec<(Expr, Column)>) -> Result<()> {
+    fn group(&mut self, mut shared: Vec<(Expr, Column)>) -> Result<()> {
         for key in &self.group_by {
             refuse(key, "GROUP BY", &[Call::Aggregate, Call::Window])?;
         }
@@ -120,7 +120,18 @@ impl Output {
         }
         let input = self.plan.schema().clone();
         calls.iter().try_for_each(check_aggregate)?;
-        let keys = self.keys(&calls)?;
+        let (mut keys, decided) = self.keys(&calls)?;
+        for value in decided {
+            // `json` has no equality, but its text has.
+            keys.push(match (value.get_type(&input)?, value) {
+                (own, Expr::Column(column)) if Json::of(&own) == Some(Json::Text) => {
+                    let text = PRINT.call(vec![column.clone().into()]);
+                    shared.push((cast(text.clone(), own), column));
+                    text
+                }
+                (_, other) => other,
+            });
+        }
         let mut totals: Vec<_> = calls.iter().map(|call| names.give(call)).collect();
         if totals.is_empty() && keys.is_empty() {
             totals.push(count(lit(1_i64)));
@@ -173,8 +184,8 @@ impl Output {
         self.read_as_columns(&computed).map(|()| names)
     }
 
-    /// Each once, and then the columns that are read without being keys, since the keys decide them.
-    fn keys(&mut self, calls: &[Expr]) -> Result<Vec<Expr>> {
+    /// Each once, and the columns that are read without being keys, since the keys decide them.
+    fn keys(&mut self, calls: &[Expr]) -> Result<(Vec<Expr>, Vec<Expr>)> {
         let mut keys = vec![];
         for key in mem::take(&mut self.group_by) {
             if matches!(key, Expr::GroupingSet(_)) || !keys.contains(&key) {
@@ -196,7 +207,7 @@ impl Output {
         decided.retain(|it| {
             !named.contains(&it) && it.try_as_col().is_some_and(|column| read.contains(column))
         });
-        Ok([keys, decided].concat())
+        Ok((keys, decided))
     }
 
     /// The columns that have one value in each group.
