@@ -457,3 +457,11 @@ def test_q110_a_cast_or_a_subquery_has_the_name_that_postgres_gives_it(ours, ref
         '1'::interval second(1), '01:00'::time without time zone"""
     got, expected = ([it.name for it in db.execute(sql).description] for db in (ours, referee))
     assert got == expected
+
+
+@cases(
+    count="SELECT sum(g) / 4 FROM generate_series(1, (SELECT count(*) FROM u)) g",
+    constant="SELECT sum(g) / 4 FROM t, generate_series(1, 1 + (SELECT 2)) g",
+)
+def test_q111_a_subquery_can_bound_a_series(agree, sql):
+    agree(sql)

@@ -53,7 +53,7 @@ pub fn as_unnest(table: &mut TableFactor, series: SeriesColumn) {
         match last_part(name)?.as_str() {
             "unnest" => Some(args),
             SERIES if is_over_time(&args) => Some(vec![call(SERIES, args)]),
-            name @ (SERIES | "range") if numbered || args.iter().any(reads_column) => {
+            name @ (SERIES | "range") if numbered || args.iter().any(is_computed) => {
                 Some(vec![call(name, args)])
             }
             name => super::macros::rows_of(name, &args).map(|list| vec![list]),
@@ -87,6 +87,15 @@ pub fn as_unnest(table: &mut TableFactor, series: SeriesColumn) {
         };
     }
     number_items(table)
+}
+
+/// Whether a bound of a series is known only when the query runs.
+fn is_computed(bound: &Expr) -> bool {
+    let search = visit_expressions(bound, |part| match part {
+        Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    search.is_break() || reads_column(bound)
 }
 
 fn called(name: String) -> TableAlias {
