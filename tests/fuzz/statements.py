@@ -11,6 +11,7 @@ of a `numeric` may differ, and the order where the statement asks for none.
 """
 
 import argparse
+import re
 import sys
 import tempfile
 from collections import Counter
@@ -39,6 +40,8 @@ ROWS = {
 }
 COLUMNS = {"t": ["id", "a", "b", "c"], "u": ["id", "a", "b"]}
 NAMES = ["id", "a", "b", "c", "value"]
+#: What two spellings of one value can differ in.
+IDLE = re.compile(r"\b[a-z]\.|::(big)?int|[()]")
 # PostgreSQL's own limits, and ours.
 REFUSALS = ("0A000", "54001")
 SILENT = ("other rows", "other columns", "accepted")
@@ -340,10 +343,14 @@ class MoreClauses(Statements):
         call = self.aggregate(own)
         last = [self.aggregate(own), f"grouping({x}, {y})", f"sum({call}) OVER (PARTITION BY {x})"]
         names = self.random.sample(NAMES, 4)
+        # PostgreSQL 15 sorts by only one of two equal keys, though a set may have left that out.
+        may_be_equal = IDLE.sub("", x) == IDLE.sub("", y)
+        last[2] = call if may_be_equal else last[2]
         items = zip([x, y, call, self.pick(last)], names, strict=True)
         listed = ", ".join(f"{item} AS {name}" for item, name in items)
         having = f" HAVING {self.aggregate(own)} > 1" * self.chance(0.3)
-        return f"SELECT {listed} FROM {rows} GROUP BY {self.pick(sets)}{having}", names
+        query = f"SELECT {listed} FROM {rows} GROUP BY {self.pick(sets)}{having}"
+        return f"SELECT * FROM ({query}) z" if may_be_equal else query, names
 
     def in_order(self, outer: list[str], depth: int) -> tuple[str, list[str]]:
         rows, own = self.tables(outer, depth)
