@@ -10,3 +10,5 @@
 **Test.** `test_q75_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** Eighteen other places of a constant in a view held. One in a row before `IN (SELECT …)` did not, and is mended too.

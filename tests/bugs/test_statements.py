@@ -465,3 +465,9 @@ def test_q110_a_cast_or_a_subquery_has_the_name_that_postgres_gives_it(ours, ref
 )
 def test_q111_a_subquery_can_bound_a_series(agree, sql):
     agree(sql)
+
+
+def test_q75_a_constant_in_a_row_before_a_subquery_keeps_its_zone(agree):
+    agree("""SET TIME ZONE 'Asia/Tokyo'; CREATE VIEW q75r AS
+            SELECT (1, '2025-01-01') IN (SELECT 1, timestamptz '2025-01-01 00:00+09');
+        SET TIME ZONE 'UTC'; SELECT * FROM q75r""")

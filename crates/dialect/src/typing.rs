@@ -46,7 +46,9 @@ pub use self::unify::common_type;
 use crate::algebra::{
     any_node, columns, contains, map_exprs, map_inputs, named, project, refresh, take,
 };
-use crate::functions::{NAMED_CAST, Number, OF_KIND, PROVISIONAL, TO_NUMERIC, UNTYPED, failure};
+use crate::functions::{
+    NAMED_CAST, Number, OF_KIND, PROVISIONAL, ROW, TO_NUMERIC, UNTYPED, failure,
+};
 use crate::local_time::{is_instant, read_instants};
 use crate::simplify::Simplifier;
 use crate::subquery::{is_outer, is_subquery, may_be_lateral};
@@ -416,10 +418,17 @@ fn as_read(scan: LogicalPlan) -> Result<LogicalPlan> {
 
 /// The comparison with a subquery is typed later, when a constant no longer has its author's zone.
 fn read_as_instant(operand: &mut Expr, rows: &Subquery) {
-    let wanted = rows.subquery.schema().field(0).data_type();
-    if is_quoted(operand) && is_instant(wanted) {
-        *operand =
-            convert(std::mem::take(operand), &DataType::Utf8, &composite::for_quoted(wanted));
+    let (values, columns) = match (operand, &*rows.subquery) {
+        (Expr::ScalarFunction(row), LogicalPlan::Projection(packed)) if row.func == *ROW => {
+            (row.args.iter_mut().collect(), packed.input.schema())
+        }
+        (single, rows) => (vec![single], rows.schema()),
+    };
+    for (value, wanted) in values.into_iter().zip(columns.fields()) {
+        if is_quoted(value) && is_instant(wanted.data_type()) {
+            let wanted = composite::for_quoted(wanted.data_type());
+            *value = convert(std::mem::take(value), &DataType::Utf8, &wanted);
+        }
     }
 }
 
