@@ -177,13 +177,13 @@ class Statements:
             return ["DROP TABLE IF EXISTS w", f"CREATE TABLE w AS {query}", "SELECT * FROM w"]
         rows, own = self.tables([], 1)
         if kind < 0.09:
-            drawn = self.pick(
-                [
-                    "gen_random_uuid() AS r, generate_series(1, 2)",
-                    f"(SELECT gen_random_uuid() WHERE {self.pick(own)} > 0) AS r",
-                ]
-            )
-            return [f"SELECT count(DISTINCT r) FROM (SELECT {drawn} FROM {rows}) d"]
+            # Without the fence PostgreSQL draws only once for a column that is a constant.
+            fenced = f"(SELECT {self.pick(own)} AS k FROM {rows} OFFSET 0) y"
+            drawn = [
+                f"gen_random_uuid() AS r, generate_series(1, 2) FROM {rows}",
+                f"(SELECT gen_random_uuid() WHERE k > 0) AS r FROM {fenced}",
+            ]
+            return [f"SELECT count(DISTINCT r) FROM (SELECT {self.pick(drawn)}) d"]
         if kind < 0.2:
             return [f"SELECT {self.pick(['', 'DISTINCT '])}* FROM {rows}"]
         if kind < 0.3:
