@@ -9,3 +9,6 @@ stay at that key's peers.
 **Fix.** Our own frames compute it, since [q65](q65-range-taken-for-empty.md).
 
 **Test.** `test_o14_…` in `tests/bugs/test_frames.py`. **Cost.** None.
+
+**Second try.** Frames that end before they start held in `ROWS`, `GROUPS` and `RANGE`, over integers, decimals, floats and
+timestamps, in both directions and with NULL keys.

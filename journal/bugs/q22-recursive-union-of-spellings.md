@@ -12,3 +12,5 @@
 
 **Tried and left.** The step still runs on each spelling. A step that prints its value can so yield a row that
 PostgreSQL would not. To mend that, the planner's rounds would have to compare by key.
+
+**Second try.** Two zeros, `1.0` and `1.00`, equal intervals and rows of zeros were one row each.

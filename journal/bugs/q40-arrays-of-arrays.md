@@ -10,3 +10,6 @@
 **Test.** `test_q40_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** Such an array was unnested after `coalesce`, `CASE`, `||`, `lag`, `GROUP BY`, set operations, a subquery and a
+recursion, and held. `@>` with an array of fewer dimensions is 42883.

@@ -10,3 +10,6 @@
 **Test.** `test_q47_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** Frames that end before they start held in `ROWS`, `GROUPS` and `RANGE`, over integers, decimals, floats and
+timestamps, in both directions and with NULL keys.

@@ -11,3 +11,6 @@ sorted or taken for text. As in PostgreSQL, the first value that has a type deci
 **Test.** `test_q55_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** Grouping by such a value takes a `min` beside its key. Clients are told `bpchar` for it.
+
+**Second try.** `coalesce`, `CASE`, `greatest`, `lag`, `VALUES`, `UNION` and `USING` over several widths held. A cast to `bytea`
+lacked the spaces, which q78 mends.

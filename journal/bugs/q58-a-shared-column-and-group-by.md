@@ -11,3 +11,5 @@ the same column.
 **Test.** `test_q58_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** `LEFT`, `RIGHT` and chains of `FULL` joins held under `HAVING`, `ROLLUP`, `grouping()` and a window.

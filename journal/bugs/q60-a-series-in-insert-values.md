@@ -10,3 +10,6 @@ rows. Any other `VALUES` gave an array, where PostgreSQL refuses.
 **Test.** `test_q60_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** A series beside `DEFAULT`, two calls in one row, dates and `regexp_split_to_table` held. `VALUES` in brackets was
+q93.

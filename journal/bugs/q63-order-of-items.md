@@ -16,3 +16,6 @@ value of a series. It does so under a correlated call or limit, and for the ties
 
 **Left as it is.** An uncorrelated series of more than one slice, and a `UNION ALL` of tables, come in no order, which
 SQL allows. To sort them would make `LIMIT` read all of their rows.
+
+**Second try.** Split texts, JSON elements, two arrays side by side, `OFFSET`, and `array_agg` or `row_number` over a `LATERAL`
+item held.

@@ -10,3 +10,6 @@
 **Test.** `test_q64_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** The sort is made above the join and not dropped.
+
+**Second try.** `EXISTS`, `NOT IN`, a window and `OFFSET` over a sorted subquery, `WITH` query or view held. Two carried keys
+could have one name: q105.

@@ -12,3 +12,6 @@ it.
 **Test.** `test_q65_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** None.
+
+**Second try.** Frames that end before they start held in `ROWS`, `GROUPS` and `RANGE`, over integers, decimals, floats and
+timestamps, in both directions and with NULL keys.

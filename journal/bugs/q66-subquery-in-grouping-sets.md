@@ -9,3 +9,5 @@
 **Test.** `test_q66_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** None.
+
+**Second try.** Two subqueries as keys of `CUBE` and `ROLLUP` together, with `grouping()` and `HAVING`, held.

@@ -9,3 +9,5 @@
 **Test.** `test_q67_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** None.
+
+**Second try.** A bound that is a subquery and names no column was refused: q111.

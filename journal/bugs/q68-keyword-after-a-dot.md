@@ -10,3 +10,5 @@ it no longer sees the tables.
 **Test.** `test_q68_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** None.
+
+**Second try.** Nine reserved words after a dot held.

@@ -9,3 +9,5 @@
 **Test.** `test_q69_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** None.
+
+**Second try.** Two windows in a step, and an outer join in one, held.

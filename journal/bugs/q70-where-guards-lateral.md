@@ -11,3 +11,5 @@ pushed down.
 **Test.** `test_q70_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** None.
+
+**Second try.** A `WHERE` outside the derived table or the view did not guard: q94.

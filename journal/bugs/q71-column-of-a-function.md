@@ -10,3 +10,5 @@ PostgreSQL. A statement that needs the old name is planned again with it, as for
 **Test.** `test_q71_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** `SELECT *` calls the column `value`.
+
+**Second try.** Nine functions in `FROM`, with and without aliases and `WITH ORDINALITY`, had PostgreSQL's names.

@@ -11,3 +11,6 @@
 **Test.** `test_q72_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** None.
+
+**Second try.** Intervals, `FILTER`, `NULLS FIRST` and a subquery as the fraction held. A volatile value was q92. An array of
+fractions that is not written out is refused.

@@ -11,3 +11,5 @@ item that fails and is not used. The same on a stored table was answered.
 **Test.** `test_q74_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** `OR`, `FILTER`, `CASE`, `ON`, `HAVING` and `ORDER BY` over `VALUES` and `unnest` guarded.

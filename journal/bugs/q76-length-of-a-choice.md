@@ -10,3 +10,6 @@ of a `varchar(4)` took a longer text. PostgreSQL says 22001.
 **Test.** `test_q76_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** `least`, `DISTINCT` and a materialized query that is read twice kept their lengths and scales. A `USING` of two
+scales and a computed timestamp rounded: q106.

@@ -11,3 +11,6 @@ and PostgreSQL's assignments among times are allowed.
 **Test.** `test_q77_…` in `tests/bugs/test_sql.py`.
 
 **Cost.** None.
+
+**Second try.** Dates and booleans were refused as items of `int[]`, and decimals, floats and timestamps were assigned as in
+PostgreSQL.

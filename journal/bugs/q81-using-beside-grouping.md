@@ -11,3 +11,6 @@ grouping set, so the positions move.
 **Test.** `test_q81_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** None.
+
+**Second try.** `NATURAL FULL JOIN` with a `grouping()`, and a chain of `LATERAL` unions and arrays under `USING`, had
+PostgreSQL's types.

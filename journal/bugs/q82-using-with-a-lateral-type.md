@@ -9,3 +9,6 @@
 **Test.** `test_q82_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** The left side is typed once more while such a join is planned.
+
+**Second try.** `NATURAL FULL JOIN` with a `grouping()`, and a chain of `LATERAL` unions and arrays under `USING`, had
+PostgreSQL's types.
