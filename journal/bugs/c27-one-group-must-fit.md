@@ -15,3 +15,7 @@ them in order (`sorted.rs`). That serves `median`, `percentile_cont`, and `DISTI
 
 **Left.** `array_agg` and `string_agg` yield the group as one value, which must fit. `percentile_disc` and `mode` are computed from
 such a list, and a window's `median` or `DISTINCT` holds its frame. [The documents](../../docs/memory.md#what-is-not-promised) say so.
+
+**Second try.** Nine million rows, most in one group, on 192 MiB against DuckDB: integers, doubles with NaN and -0.0, decimals, plain
+numerics, texts and times, with `FILTER`, `DESC`, NULLs and `ROLLUP`. No answer differed. A `DISTINCT` median, and a `DISTINCT`
+count of rows of two fields, gave 53200 beside other calls, as the documents say. One `ROLLUP` met a timeout of 100 s on an overloaded machine.
