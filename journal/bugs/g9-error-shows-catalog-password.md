@@ -11,3 +11,6 @@ parsed hosts, ports and database. A URL that is unclear is refused in words that
 **Tests.** `test_g9_…` in `tests/bugs/test_gaps.py`, and `g9_…` in that file.
 
 **Cost.** The error for an invalid URL no longer names the option at fault.
+
+**Second try.** Seven more URLs, with the password in an option, a broken host, port or option, showed none of it, nor did `--help`.
+One of another scheme was taken for a file: [s35](s35-a-url-taken-for-a-file.md). An error about a path still names the path.

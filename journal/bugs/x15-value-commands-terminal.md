@@ -10,3 +10,5 @@ terminal, and stay exact in a pipe or a file. Names with control characters are 
 **Tests.** `test_x15_…` in `tests/bugs/test_security.py`.
 
 **Cost.** None.
+
+**Second try.** It held for plans, `COPY … TO STDOUT`, the history's statements, and the names and defaults of columns.

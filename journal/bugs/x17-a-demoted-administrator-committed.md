@@ -12,3 +12,6 @@ still are one.
 **Test.** `test_x17_…` in `tests/bugs/test_security.py`.
 
 **Cost.** One more small read of the catalog for each later statement of such a transaction.
+
+**Second try.** It held for a grant, a limit, an insert and a held cursor, ended by `END`, `COMMIT AND CHAIN` or after a savepoint, both
+for a demoted user and for one who was dropped and made again.

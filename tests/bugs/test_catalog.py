@@ -400,3 +400,12 @@ def test_s5_a_worker_is_not_retired_while_a_query_needs_its_copy_of_a_dropped_ta
         assert disks.copy_counts([second]) == files
         it.release()
         assert reading.result() == [(7,)]
+
+
+@pytest.mark.parametrize("scheme", ["postgresql+psycopg", "jdbc:postgresql", "POSTGRES"])
+def test_s35_a_url_of_another_kind_is_not_taken_for_a_file(tmp_path, scheme):
+    url = f"{scheme}://ada:hunter2@127.0.0.1:1/db"
+    command = [paths.PROGRAM, "backup", "--catalog", url, "--to", "backup.db"]
+    done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=60)
+    assert done.returncode != 0 and "hunter2" not in done.stderr
+    assert not list(tmp_path.iterdir())

@@ -90,7 +90,7 @@ fn split(url: &str) -> Result<(&str, &str, &str)> {
     }
 }
 
-fn invalid() -> Error {
+pub(super) fn invalid() -> Error {
     Error::new(SqlState::INVALID_PARAMETER_VALUE, "the catalog's URL is not valid").with_hint(
         "Write postgres://user:password@host:port/database?option=value, with only options that \
          psql knows. Write any @, / or ? in the password as %40, %2F or %3F.",
