@@ -348,3 +348,14 @@ def test_an_export_is_read_without_the_zeros_that_it_added(engines, tmp_path):
 )
 def test_q102_numerics_of_any_lengths_meet(engines, sql):
     assert_same(engines, sql)
+
+
+@cases(
+    billions="SELECT price / 1e9, price / -1e9, price / (1e6 * 1e3), v / 1e20 FROM amounts",
+    constants="SELECT 2e-12 / 1e9, 1e-37 + 1e30, 1e3::text, 1.50e1::text, 1.5e2 / 7",
+    column="SELECT price / x FROM amounts, (SELECT 1e9 AS x) z",
+    tiny="SELECT v / 0.000000000000000000000000000000000001 FROM amounts",
+    counts="SELECT count(*) OVER (ORDER BY price RANGE 1e1 PRECEDING) FROM amounts LIMIT 1e2",
+)
+def test_q103_a_constant_with_an_exponent_is_like_any_other(engines, sql):
+    assert_same(engines, sql)

@@ -15,8 +15,8 @@ use super::hooks::{is_decimal, precision_and_scale};
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
 use crate::functions::{
-    FIT_DIGITS, INTERPOLATE, Kind, LISTS, NAMED_CAST, OF_KIND, PERCENTILE_RANK, PROVISIONAL,
-    SORT_LIST, TO_CHARACTER, TO_NUMERIC, TO_VARYING, UNTYPED,
+    FIT_DIGITS, INTERPOLATE, Kind, LISTS, NAMED_CAST, Number, OF_KIND, PERCENTILE_RANK,
+    PROVISIONAL, SORT_LIST, TO_CHARACTER, TO_NUMERIC, TO_VARYING, UNTYPED,
 };
 use crate::names::folded;
 use crate::parse::take;
@@ -392,13 +392,18 @@ fn cut_short(function: &str, value: Expr, length: u64) -> Expr {
 }
 
 /// The planner reads no constant of more than 76 digits, and gives those of more than 38 another type.
+/// To `1e9` it gives a negative scale, with which it cannot always compute.
 fn long_number(constant: &Value) -> Option<Expr> {
     let Value::Number(digits, _) = constant else { return None };
     let exponent = digits.split_once(['e', 'E']).map(|(_, exponent)| exponent.parse::<i16>());
     let exponent = exponent.map_or(0, |it| it.map_or(usize::MAX, |it| it.unsigned_abs().into()));
     let read =
         || call(TO_NUMERIC.name(), vec![Expr::value(Value::SingleQuotedString(digits.into()))]);
-    (digits.len().saturating_add(exponent) > 38).then(read)
+    if digits.len().saturating_add(exponent) > 38 {
+        return Some(read());
+    }
+    let whole = Number::parse(digits)?.ok().filter(|it| exponent > 0 && it.scale == 0)?;
+    Some(Expr::value(Value::Number(format!("{whole}."), false)))
 }
 
 /// What [`long_number`] was given.

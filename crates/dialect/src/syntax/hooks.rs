@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::{DFSchema, Result, not_impl_err};
-use datafusion::logical_expr::binary::type_union_resolution;
+use datafusion::logical_expr::binary::{BinaryTypeCoercer, type_union_resolution};
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannedRelation, PlannerResult, RawBinaryExpr, RawFieldAccessExpr,
     RelationPlanner, RelationPlannerContext, RelationPlanning, TypePlanner,
@@ -129,6 +129,11 @@ impl ExprPlanner for Hooks {
             BinaryOperator::Multiply if scale(&pair.left) + scale(&pair.right) > MOST_DIGITS => {
                 PROVISIONAL.call(vec![MULTIPLY.call(vec![pair.left, pair.right])])
             }
+            _ if is_beyond_decimals(&pair, schema) => {
+                let [left, right] =
+                    [pair.left, pair.right].map(|it| written_cast(it, plain_numeric()));
+                return Ok(PlannerResult::Original(RawBinaryExpr { left, right, ..pair }));
+            }
             _ => match time_operator(&pair, schema) {
                 Some(function) => function.call(vec![pair.left, pair.right]),
                 None => {
@@ -171,6 +176,21 @@ impl ExprPlanner for Hooks {
     ) -> Result<PlannerResult<RawFieldAccessExpr>> {
         arrays::subscript(access, schema)
     }
+}
+
+/// Whether the planner refuses to bring two decimals to one scale, since they are too far apart.
+fn is_beyond_decimals(pair: &RawBinaryExpr, schema: &DFSchema) -> bool {
+    let op = match pair.op {
+        BinaryOperator::Plus | BinaryOperator::Minus => Operator::Plus,
+        BinaryOperator::Divide => Operator::Divide,
+        BinaryOperator::Modulo => Operator::Modulo,
+        _ => return false,
+    };
+    let exact =
+        |it: &Expr| it.get_type(schema).ok().filter(|it| it.is_decimal() || it.is_integer());
+    let Some((left, right)) = exact(&pair.left).zip(exact(&pair.right)) else { return false };
+    (left.is_decimal() || right.is_decimal())
+        && BinaryTypeCoercer::new(&left, &op, &right).get_result_type().is_err()
 }
 
 /// Where the operator that is planned depends on a placeholder's type, that must be known first.
