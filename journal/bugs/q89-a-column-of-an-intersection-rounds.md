@@ -5,7 +5,8 @@
 
 **Cause.** These two are joins in the plan, so the column passed for a copy of the left side's, and kept the scale in which both sides met.
 
-**Fix.** As with `UNION`, the column keeps a scale or a length only if both sides declare the same.
+**Fix.** As with `UNION`, the column keeps a scale or a length only if both sides declare the same. A column that `USING` shares between
+numbers of two types rounded too, and so did the items of an array. Neither does now.
 
 **Test.** `test_q89_…` in `tests/bugs/test_statements.py`.
 

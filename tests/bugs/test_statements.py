@@ -286,6 +286,9 @@ def test_q89_a_column_of_a_difference_does_not_round(agree):
     whole="SELECT id FROM t INTERSECT ALL SELECT n FROM t",
     inside="SELECT * FROM (SELECT id FROM t EXCEPT SELECT 0.5 UNION SELECT id FROM u) z",
     alike="SELECT n FROM t EXCEPT SELECT n FROM t",
+    using="SELECT n FROM t JOIN (SELECT id::numeric(6, 1) AS n FROM u) z USING (n)",
+    left="SELECT n FROM t LEFT JOIN (SELECT id AS n FROM u) z USING (n)",
+    items="SELECT unnest(ARRAY[1.5]::numeric(3, 1)[])",
 )
 def test_q89_a_column_rounds_only_if_all_that_meet_in_it_agree(agree, sql, request):
     table = f"q89_{request.node.callspec.id}"

@@ -152,7 +152,11 @@ impl Binder<'_> {
             if keys.contains(&own) {
                 return Err(raise(Error::duplicate_column(&folded(name))));
             }
-            equalities.push(Expr::from(own.clone()).eq(other.clone().into()));
+            let equality = Expr::from(own.clone()).eq(other.clone().into());
+            let types =
+                [left.plan.schema().data_type(&own)?, right.plan.schema().data_type(&other)?];
+            let are_unlike = types[0] != types[1] && types.iter().any(|it| it.is_decimal());
+            equalities.push(if are_unlike { equality.alias(UNLIKE_KEYS) } else { equality });
             let tables = [&own, &other].map(|it| it.relation.as_ref().map_or("", |it| it.table()));
             let value = merged(kind, [(&left.plan, &own), (&right.plan, &other)], &enclosing)?;
             shared.push((folded(name), tables.join(" and "), value));
@@ -332,6 +336,10 @@ impl Binder<'_> {
         Ok(LogicalPlan::Subquery(Subquery { subquery, outer_ref_columns, spans: Spans::new() }))
     }
 }
+
+/// Names an equality of `USING` between a decimal and a number of another type. Their shared column has no
+/// declared scale, though it is one side's own.
+pub const UNLIKE_KEYS: &str = "__unlike_keys";
 
 /// A table's columns, with types that the planner can compute with.
 fn with_provisional_types(table: LogicalPlan) -> Result<LogicalPlan> {

@@ -4,6 +4,7 @@
 //! One that is computed has neither.
 
 use arrow::datatypes::{DataType, Field};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, NullEquality};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan, TableScan};
@@ -11,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
 use itertools::Itertools;
 use pivotwell_catalog::{Layout, Rounding};
 use pivotwell_dialect::{
-    FIT_DIGITS, PROVISIONAL, PROVISIONAL_NUMERIC, SCHEMA, TO_CHARACTER, TO_VARYING,
+    FIT_DIGITS, PROVISIONAL, PROVISIONAL_NUMERIC, SCHEMA, TO_CHARACTER, TO_VARYING, UNLIKE_KEYS,
     beyond_decimals, is_varying, padded, padded_width, varying,
 };
 
@@ -94,6 +95,16 @@ impl Declared {
                 key.clone()
             }
             LogicalPlan::RecursiveQuery(_) => return Self::COMPUTED,
+            LogicalPlan::Unnest(node)
+                if node.list_type_columns.iter().any(|it| it.0 == node.dependency_indices[at]) =>
+            {
+                return Self::COMPUTED;
+            }
+            LogicalPlan::Join(join)
+                if join.filter.as_ref().is_some_and(|it| is_shared_by_unlike(it, &column())) =>
+            {
+                return Self::COMPUTED;
+            }
             _ => column(),
         };
         Self::by_value(&value, plan, layouts)
@@ -198,6 +209,15 @@ fn meet_by_position(plan: &LogicalPlan) -> bool {
         LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Subquery(_) => true,
         _ => false,
     }
+}
+
+/// Whether `USING` makes one column of this and of a number of another type.
+fn is_shared_by_unlike(condition: &Expr, column: &Expr) -> bool {
+    let search = condition.exists(|part| {
+        Ok(matches!(part, Expr::Alias(marked) if marked.name == UNLIKE_KEYS
+            && matches!(&*marked.expr, Expr::BinaryExpr(keys) if *keys.left == *column || *keys.right == *column)))
+    });
+    search.unwrap_or(false)
 }
 
 fn agreed(mut parts: impl Iterator<Item = Declared>) -> Declared {
