@@ -210,12 +210,7 @@ impl<'a> Typing<'a> {
         }
         let typed = match plan {
             LogicalPlan::TableScan(_) => self.exprs(plan).and_then(as_read),
-            LogicalPlan::Union(mut node) => {
-                if self.keeps_zeros {
-                    zeros::keep_in_columns(node.inputs.iter_mut().collect())?;
-                }
-                sets::union_all(node)
-            }
+            LogicalPlan::Union(node) => sets::union_all(node, self.keeps_zeros),
             LogicalPlan::Distinct(Distinct::All(input)) => sets::distinct(take(input)),
             LogicalPlan::Limit(node) => map_inputs(self.limit(node)?, order::keep),
             LogicalPlan::Sort(_) => return order::break_ties(keys::plan(self.exprs(plan)?)?),
@@ -264,10 +259,7 @@ impl<'a> Typing<'a> {
             if let Some(parameters) = &mut self.parameters {
                 parameters.unify_columns(&[join.left.clone(), join.right.clone()]);
             }
-            if self.keeps_zeros {
-                zeros::keep_in_columns(vec![&mut join.left, &mut join.right])?;
-            }
-            return sets::intersect_or_except(join);
+            return sets::intersect_or_except(join, self.keeps_zeros);
         }
         let keys = join.on.drain(..).map(|(left, right)| binary_expr(left, Operator::Eq, right));
         join.filter = keys.chain(join.filter).reduce(Expr::and);

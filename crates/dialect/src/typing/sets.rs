@@ -46,8 +46,11 @@ pub fn resolve_grouping(mut node: Aggregate) -> Result<LogicalPlan> {
     map_inputs(resolved, |groups| map_inputs(groups, |_| Ok(input.as_ref().clone())))
 }
 
-pub fn union_all(mut node: Union) -> Result<LogicalPlan> {
+pub fn union_all(mut node: Union, keeps_zeros: bool) -> Result<LogicalPlan> {
     read_constants(node.inputs.iter_mut().collect(), "UNION")?;
+    if keeps_zeros {
+        super::zeros::keep_in_columns(node.inputs.iter_mut().collect())?;
+    }
     align_characters(node.inputs.iter_mut().collect())?;
     let types = common_types(&node.inputs, "UNION")?;
     let mut inputs = vec![];
@@ -61,10 +64,13 @@ pub fn union_all(mut node: Union) -> Result<LogicalPlan> {
 }
 
 /// With `ALL`, the nth copy of a left row has a match if the right side has at least n copies.
-pub fn intersect_or_except(mut node: Join) -> Result<LogicalPlan> {
+pub fn intersect_or_except(mut node: Join, keeps_zeros: bool) -> Result<LogicalPlan> {
     const COPY: &str = "__copy";
     const COPIES: &str = "__copies";
     read_constants(vec![&mut node.left, &mut node.right], "INTERSECT or EXCEPT")?;
+    if keeps_zeros {
+        super::zeros::keep_in_columns(vec![&mut node.left, &mut node.right])?;
+    }
     align_characters(vec![&mut node.left, &mut node.right])?;
     let types = common_types(&[node.left.clone(), node.right.clone()], "INTERSECT or EXCEPT")?;
     let has_no_copies =
