@@ -344,6 +344,9 @@ def test_an_export_is_read_without_the_zeros_that_it_added(engines, tmp_path):
     div="SELECT div('5', 2), div(7, sqrt(price)) FROM amounts WHERE price > 0",
     wide="""SELECT coalesce(x, v), greatest(x, v + 0.1), ARRAY[x, v], array_cat(ARRAY[x], ARRAY[v])
         FROM (SELECT big::numeric(76, 0) AS x, v FROM amounts) z""",
+    stored="""CREATE TABLE q102 AS SELECT v, big::numeric(76, 0) AS x FROM amounts;
+        CREATE TABLE q102_copy AS SELECT * FROM q102; INSERT INTO q102_copy VALUES (0.5, 0.5);
+        SELECT x, x > 0.5, x = v, x + 0.5, x IN (v, 0.5), nullif(x, v) FROM q102_copy""",
     quoted="SELECT x::text FROM (VALUES (ARRAY[0.5]), (ARRAY[2]), ('{4.25}')) z (x)",
 )
 def test_q102_numerics_of_any_lengths_meet(engines, sql):

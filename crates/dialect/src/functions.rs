@@ -64,7 +64,7 @@ pub use self::math::{of_decimals, of_double, rounded_type};
 pub use self::number::{
     NUMERIC_SERIES, Number, Numbers, PROVISIONAL_NUMERIC, RANGE_KEY, STATED_SCALE,
     holds_plain_numeric, is_fraction, is_number, is_plain_numeric, moved_range_keys, plain_numeric,
-    plain_numerics, provisional_type, steps_of_series, with_replaced,
+    plain_numerics, provisional_type, steps_of_series, type_as_written, with_replaced,
 };
 pub use self::numeric::{
     ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, REMAINDER, SUBTRACT, lost_float,
@@ -201,10 +201,10 @@ pub static UNTYPED: Function = LazyLock::new(|| {
     )
 });
 
-/// `__provisional(value)` is `value`, with the [type](provisional_type) that the planner can compute with.
+/// `__provisional(value)` is `value`, with the [type](type_as_written) that the planner can compute with.
 /// It is in no finished plan.
 pub static PROVISIONAL: Function = LazyLock::new(|| {
-    let returns = |types: &[DataType]| Ok(provisional_type(&types[0]));
+    let returns = |types: &[DataType]| Ok(type_as_written(&types[0]));
     define("__provisional", as_given, returns, |_, _| plan_err!("a value has no final type"))
 });
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::FieldRef;
 use datafusion::common::{
     Column, ExprSchema, JoinType, Result, ScalarValue, Spans, TableReference, not_impl_err,
 };
@@ -19,7 +20,7 @@ use super::{Binder, distinctly_named};
 use crate::algebra::{columns, extend, join, named, one_row, project};
 use crate::error::raise;
 use crate::functions::{
-    COALESCE, NAMED_CAST, PROVISIONAL, failure, holds_plain_numeric, is_fraction, is_number,
+    COALESCE, NAMED_CAST, PROVISIONAL, failure, is_fraction, is_number, type_as_written,
 };
 use crate::names::{folded, numbered, type_name, unnumbered};
 use crate::syntax::{call, list_name, typed_series};
@@ -344,10 +345,11 @@ pub const UNLIKE_KEYS: &str = "__unlike_keys";
 /// A table's columns, with types that the planner can compute with.
 fn with_provisional_types(table: LogicalPlan) -> Result<LogicalPlan> {
     let schema = table.schema().clone();
-    if !schema.fields().iter().any(|field| holds_plain_numeric(field.data_type())) {
+    let is_long = |field: &FieldRef| type_as_written(field.data_type()) != *field.data_type();
+    if !schema.fields().iter().any(is_long) {
         return Ok(table);
     }
-    let columns = schema.iter().map(|column| match holds_plain_numeric(column.1.data_type()) {
+    let columns = schema.iter().map(|column| match is_long(column.1) {
         true => named(PROVISIONAL.call(vec![column.into()]), &column.into()),
         false => column.into(),
     });

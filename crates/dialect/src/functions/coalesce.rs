@@ -11,7 +11,6 @@ use datafusion::logical_expr::{
 };
 
 use super::Function;
-use super::stock::as_numerics;
 
 pub static COALESCE: Function =
     LazyLock::new(|| Arc::new(ScalarUDF::new_from_impl(Coalesce(coalesce()))));
@@ -35,7 +34,7 @@ impl ScalarUDFImpl for Coalesce {
                 let is_uniform = known().all(|it| it == first);
                 Ok(vec![if is_uniform { first.clone() } else { DataType::BinaryView }; types.len()])
             }
-            _ => self.0.coerce_types(types).or_else(|refusal| as_numerics(types).ok_or(refusal)),
+            _ => self.0.coerce_types(types),
         }
     }
 

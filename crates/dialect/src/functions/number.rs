@@ -20,7 +20,7 @@ use num_bigint::{BigInt, Sign};
 pub use self::column::{
     Numbers, PROVISIONAL_NUMERIC, STATED_SCALE, holds_plain_numeric, is_fraction, is_number,
     is_plain_numeric, numeric_keys, numeric_texts, plain_numeric, plain_numerics, provisional_type,
-    with_replaced,
+    type_as_written, with_replaced,
 };
 pub use self::powers::{exp, ln, log, power, sqrt};
 pub use self::range::{RANGE_KEY, moved_range_keys};

@@ -16,16 +16,6 @@ use datafusion::logical_expr::{
 use super::{PROVISIONAL_NUMERIC, item_type};
 
 const SERIES: &str = "generate_series";
-const CHOICES: [&str; 3] = ["array_concat", "greatest", "least"];
-
-/// For exact numbers, or lists of them, whose digits together are more than any decimal has.
-pub fn as_numerics(types: &[DataType]) -> Option<Vec<DataType>> {
-    let as_numeric = |own: &DataType| match (own, item_type(own)) {
-        (_, Some(item)) if item.is_numeric() => Some(DataType::new_list(PROVISIONAL_NUMERIC, true)),
-        _ => (own.is_numeric() || own.is_null()).then_some(PROVISIONAL_NUMERIC),
-    };
-    types.iter().map(as_numeric).collect()
-}
 
 /// Which arguments are lists (`L`) and items (`i`) of one item type.
 pub fn stock_roles(function: &str) -> &'static str {
@@ -44,8 +34,7 @@ pub fn stock_roles(function: &str) -> &'static str {
 }
 
 pub fn with_decimals(stock: &Arc<ScalarUDF>) -> Arc<ScalarUDF> {
-    let name = stock.name();
-    if stock_roles(name).len() < 2 && name != SERIES && !CHOICES.contains(&name) {
+    if stock_roles(stock.name()).len() < 2 && stock.name() != SERIES {
         return stock.clone();
     }
     let signature = Signature::user_defined(stock.signature().volatility);
@@ -65,9 +54,6 @@ impl WithDecimals {
 
     /// With one type for all items, if they are numbers and some are decimals.
     fn alike(&self, types: &[DataType]) -> Option<Vec<DataType>> {
-        if CHOICES.contains(&self.name()) {
-            return as_numerics(types);
-        }
         let roles = || stock_roles(self.name()).chars().chain(std::iter::repeat('-'));
         let items = types.iter().zip(roles()).filter(|(own, role)| *role != '-' && !own.is_null());
         let items: Vec<_> = items.map(|(own, _)| item_type(own).unwrap_or(own)).collect();

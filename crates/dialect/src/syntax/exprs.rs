@@ -287,7 +287,7 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
             let places = Expr::value(Value::Number(scale.to_string(), false));
             let rounded = call("round", vec![call(TO_NUMERIC.name(), vec![value]), places]);
             let digits = digits.saturating_add(scale.unsigned_abs());
-            cast(rounded, DataType::Numeric(ExactNumberInfo::PrecisionAndScale(digits, 0)))
+            convert(rounded, DataType::Numeric(ExactNumberInfo::PrecisionAndScale(digits, 0)))
         }
         DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
         | DataType::CharVarying(Some(CharacterLength::IntegerLength { length, .. }))
@@ -322,7 +322,20 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
             let elem = written.elem.iter().map(|it| call(function, vec![it.clone()])).collect();
             cast(Expr::Array(Array { elem, named: true }), data_type)
         }
+        long if has_over_38_digits(&long) => call(PROVISIONAL.name(), vec![cast(value, long)]),
         other => cast(value, other),
+    }
+}
+
+fn has_over_38_digits(written: &DataType) -> bool {
+    match written {
+        DataType::Numeric(digits) | DataType::Decimal(digits) | DataType::Dec(digits) => {
+            matches!(precision_and_scale(digits), Some((39.., _)))
+        }
+        DataType::Array(
+            ArrayElemTypeDef::SquareBracket(item, _) | ArrayElemTypeDef::AngleBracket(item),
+        ) => has_over_38_digits(item),
+        _ => false,
     }
 }
 

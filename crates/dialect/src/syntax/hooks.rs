@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::{DFSchema, Result, not_impl_err};
-use datafusion::logical_expr::binary::{BinaryTypeCoercer, type_union_resolution};
+use datafusion::logical_expr::binary::BinaryTypeCoercer;
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannedRelation, PlannerResult, RawBinaryExpr, RawFieldAccessExpr,
     RelationPlanner, RelationPlannerContext, RelationPlanning, TypePlanner,
@@ -157,14 +157,6 @@ impl ExprPlanner for Hooks {
             {
                 *item = cast(std::mem::take(item), bytes.clone());
             }
-        }
-        // Nor for decimals whose digits together are more than any has.
-        let known: Vec<_> = types.iter().flatten().cloned().collect();
-        if known.iter().all(DataType::is_numeric)
-            && known.iter().any(|own| matches!(own, DataType::Decimal256(..)))
-            && type_union_resolution(&known).is_none()
-        {
-            items = items.into_iter().map(|item| written_cast(item, plain_numeric())).collect();
         }
         Ok(PlannerResult::Original(items))
     }

@@ -13,7 +13,7 @@ use itertools::Itertools;
 use pivotwell_catalog::{Layout, Rounding};
 use pivotwell_dialect::{
     FIT_DIGITS, PROVISIONAL, PROVISIONAL_NUMERIC, SCHEMA, TO_CHARACTER, TO_VARYING, UNLIKE_KEYS,
-    beyond_decimals, is_varying, padded, padded_width, varying,
+    beyond_decimals, holds_plain_numeric, is_varying, padded, padded_width, varying,
 };
 
 use super::constraints;
@@ -122,9 +122,7 @@ impl Declared {
                     .map_or(Self::COMPUTED, |(input, at)| Self::by_query(input, at, layouts));
             }
             Expr::ScalarFunction(call) if call.func == *PROVISIONAL => {
-                let inner = Self::by_value(&call.args[0], node, layouts);
-                let is_stated = matches!(inner.rounding, Rounding::Within { .. });
-                return if is_stated { inner } else { Self::COMPUTED };
+                return Self::by_value(&call.args[0], node, layouts);
             }
             Expr::ScalarSubquery(query) => return Self::by_query(&query.subquery, 0, layouts),
             Expr::ScalarFunction(call)
@@ -151,6 +149,7 @@ impl Declared {
 
     fn by_cast(value: &Expr) -> Self {
         match value {
+            Expr::Cast(cast) if holds_plain_numeric(cast.field.data_type()) => Self::COMPUTED,
             Expr::Cast(cast) => {
                 Self { rounding: rounding(cast.field.data_type().clone()), ..Self::default() }
             }
@@ -192,6 +191,8 @@ impl Declared {
             let length = layout.constraints.lengths.get(at).copied().flatten();
             let rounding =
                 layout.constraints.conversions.roundings.get(at).copied().unwrap_or_default();
+            let is_plain = holds_plain_numeric(field.data_type()) && rounding == Rounding::ByType;
+            let rounding = if is_plain { Rounding::Never } else { rounding };
             let (is_padded, is_varying) = (padded_width(field).is_some(), is_varying(field));
             Some(Self { length, is_padded, is_varying, rounding })
         });

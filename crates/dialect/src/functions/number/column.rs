@@ -60,15 +60,28 @@ pub fn provisional_type(data_type: &DataType) -> DataType {
     with_replaced(data_type, &plain_numeric(), &PROVISIONAL_NUMERIC)
 }
 
+/// The same, also for decimals of 256 bits. The planner finds no type for those and another, if they need
+/// over 76 digits together.
+pub fn type_as_written(data_type: &DataType) -> DataType {
+    let is_long = |it: &DataType| is_plain_numeric(it) || matches!(it, DataType::Decimal256(..));
+    replacing(data_type, &is_long, &PROVISIONAL_NUMERIC)
+}
+
 /// The type with `to` in the place of `from`, at any depth.
 pub fn with_replaced(data_type: &DataType, from: &DataType, to: &DataType) -> DataType {
+    replacing(data_type, &|it| it == from || is_plain_numeric(it) && is_plain_numeric(from), to)
+}
+
+fn replacing(
+    data_type: &DataType,
+    is_meant: &dyn Fn(&DataType) -> bool,
+    to: &DataType,
+) -> DataType {
     let inner = |it: &FieldRef| {
-        Arc::new(Field::clone(it).with_data_type(with_replaced(it.data_type(), from, to)))
+        Arc::new(Field::clone(it).with_data_type(replacing(it.data_type(), is_meant, to)))
     };
     match data_type {
-        _ if data_type == from || is_plain_numeric(data_type) && is_plain_numeric(from) => {
-            to.clone()
-        }
+        _ if is_meant(data_type) => to.clone(),
         DataType::List(item) => DataType::List(inner(item)),
         DataType::LargeList(item) => DataType::LargeList(inner(item)),
         DataType::FixedSizeList(item, size) => DataType::FixedSizeList(inner(item), *size),
