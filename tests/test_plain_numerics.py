@@ -216,6 +216,7 @@ def test_q87_every_text_has_its_zeros(engines, value):
     stored="""CREATE TABLE q87 (x numeric(38, 20), xs numeric(38, 20)[]);
         INSERT INTO q87 VALUES (1.5, '{1}'); SELECT x, xs, x::numeric FROM q87""",
     average="SELECT avg(DISTINCT k * k / 1.0), avg(DISTINCT v) FILTER (WHERE false) FROM amounts",
+    removed="SELECT array_remove(ARRAY[id, 0], price)::text FROM amounts",
     groups="""SELECT k, sum(DISTINCT v) FILTER (WHERE id > 1), count(DISTINCT v) FROM amounts
         WHERE id <> 4 GROUP BY ROLLUP (k)""",
 )

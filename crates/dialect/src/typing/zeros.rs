@@ -20,10 +20,13 @@ use crate::functions::{digits_of, holds_plain_numeric, is_fraction, item_type, p
 
 /// Whether a plan as written can show the trailing zeros of a value.
 pub fn can_show(plan: &LogicalPlan) -> bool {
-    let is_choice = |part: &Expr| matches!(part, Expr::Case(_) | Expr::WindowFunction(_));
+    let is_choice = |part: &Expr| match part {
+        Expr::ScalarFunction(call) => call.name() == "replace_items",
+        other => matches!(other, Expr::Case(_) | Expr::WindowFunction(_)),
+    };
     // The planner gives a choice the type of its first branch, so a `numeric` can pass for an integer.
     let hides_one = |part: &Expr, schema: &DFSchema| {
-        part.get_type(schema).is_ok_and(|it| it.is_integer())
+        part.get_type(schema).is_ok_and(|it| item_type(&it).unwrap_or(&it).is_integer())
             && has_operand(part, schema, DataType::is_decimal)
     };
     any_part(plan, makes_plain, |_, _| true)
