@@ -9,3 +9,5 @@
 **Test.** `test_k39_…` in `tests/bugs/test_second_tries.py`, and `test_a_parameter_has_all_of_its_digits`.
 
 **Cost.** None of its own.
+
+**Second try.** Parameters of 1e-40 to 1e45, as text and in binary, in some forty places of a statement, had PostgreSQL's values. So had `round($1, $2)` and `trunc($1, $2)` with and without stated types, with NULLs, and over Flight SQL.

@@ -16,3 +16,5 @@ ones would need over 10¹¹ of their largest values to carry, and still raise 22
 
 **Second try.** Sums under `FILTER`, `DISTINCT` and grouping sets held. Beside `count(DISTINCT …)` a partial sum of over
 38 digits was still 22003.
+
+**Second try.** Sums that carry, plain, distinct and in a sliding frame, were as in PostgreSQL.

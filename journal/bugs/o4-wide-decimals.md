@@ -17,3 +17,5 @@ rounded to 20 decimals.
 average of `numeric(38,2)` near 10³⁰ is 22003.
 
 **Second try.** Sums, averages and variances of stored `numeric(76, 0)` and `numeric(50, 20)` columns were as in PostgreSQL.
+
+**Second try.** Sums, averages and deviations of 75 digits, and arithmetic on them, were as in PostgreSQL. A total of 77 digits is 22003 (q86).

@@ -11,3 +11,5 @@
 **Cost.** Its type is now always `double precision`, as that of `percentile_cont` is.
 
 **Second try.** It equalled `percentile_cont(0.5)` for seven types under `ROLLUP`.
+
+**Second try.** The median of plain `numeric`s, in groups, windows and with `DISTINCT`, equalled that of the same values as `numeric(30, 10)`.

@@ -14,3 +14,5 @@
 `ORDER BY` and `LIMIT`, were stored as in PostgreSQL.
 
 **Second try.** Floats, quotients, long constants and quoted numbers were mixed in the rows of `numeric`, `bigint`, `integer` and `text` columns. All were stored as in PostgreSQL.
+
+**Second try.** Reals, doubles, quotients and quoted numbers were mixed in the rows of seven types of number and of their arrays. All were stored as in PostgreSQL, also through `UNION ALL` and a subquery.

@@ -16,3 +16,5 @@ FROM` a CSV or Parquet file fills in a `DEFAULT current_user` column, which was 
 columns, one that the Parquet file lacks is 42703, also if its default is a constant.
 
 **Second try.** Defaults of `1/3.0`, `-1e-30`, `1e40` and `2*3^2` in columns of numbers, left out and as `DEFAULT`, were as in PostgreSQL.
+
+**Second try.** Twelve defaults of numbers, with signs, powers, floats, arrays and 42 digits, were as in PostgreSQL when left out, as `DEFAULT` and under `DEFAULT VALUES`.

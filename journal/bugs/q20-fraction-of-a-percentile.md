@@ -14,3 +14,5 @@ NULL, and one outside 0 to 1 is 22003.
 
 **Second try.** Fractions that are negative, NaN or beyond 1, alone and in arrays, are 22003. Other forms of fractions
 were [q72](q72-fractions-of-percentiles.md).
+
+**Second try.** Fractions that are plain `numeric`s, keys of the group, subqueries and arrays, over no rows too, were as in PostgreSQL.

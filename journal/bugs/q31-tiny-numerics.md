@@ -19,3 +19,5 @@ and text. No scan skips by such a column, and a condition on it is estimated wit
 which earlier versions cannot compute with. There is a new setting, `pivotwell.arrow_numeric`.
 
 **Left.** Where a value must have one of Arrow's decimals, it is still rounded at 20 decimals. That is q62.
+
+**Second try.** Tiny quotients, products and variances had PostgreSQL's digits. But `2e-12 / 1e9` as constants was refused (q103), and `nullif` compared zeros (q97). Joins, groups, sorts, windows and set operations on 600,000 plain `numeric`s of mixed scales agreed with PostgreSQL on workers of 192 MiB, the joins also under forced pivots. Folders of `2a11e0a` and `04ec5247` kept their rows, keys and views.

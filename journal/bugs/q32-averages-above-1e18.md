@@ -7,3 +7,5 @@
 **Fix.** It is a plain `numeric` of any length, as for [q31](q31-tiny-numerics.md), which also has the cost.
 
 **Test.** `test_q32_…` in `tests/bugs/test_sql.py`, and `tests/test_plain_numerics.py`.
+
+**Second try.** Averages and variances near 2⁶³ were as in PostgreSQL, also cast, rounded and distinct. Rounding a variance of 36 digits to two decimals is q86.

@@ -12,3 +12,5 @@ a float it is a double. Arithmetic with exact numbers is 22003, and so is any ot
 **Cost.** `1e40 * 2` is 22003 now. A bare `1e40` is still a double, also through a column.
 
 These refusals ended with [q54](q54-a-long-constant-through-a-column.md): such a constant is now a plain `numeric`.
+
+**Second try.** Constants of 39 to 400 digits, with and without exponents, were right in arithmetic and comparisons. As the offset of a frame they were refused (q90).

@@ -13,3 +13,5 @@ operation. The first fix is gone.
 
 **Cost.** In those statements such choices are slower. Others keep them in 128 bits, so a number that reaches the client as a number
 can still have other zeros.
+
+**Second try.** Twenty ways to make text of a choice were as in PostgreSQL. A quoted number in a `UNION`, and an array that an item of another scale was added to or removed from, had other zeros, which is fixed.

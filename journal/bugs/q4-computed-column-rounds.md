@@ -21,3 +21,5 @@ and print 7.50 as 7.5.
 differed (q50).
 
 The refusals ended with [q50](q50-a-computed-column-refuses-more-decimals.md), which also mended arrays, structs and maps. A negative scale inside an array failed while it was written, and is now refused as unsupported.
+
+**Second try.** Twenty shapes of `CREATE TABLE AS`, with views, `WITH`, `LATERAL`, grouping sets and recursion, took a longer value. The items of `unnest` and a column of `USING` rounded it (q89). A column that is copied through `LATERAL`, `nullif`, a subscript or `ARRAY(…)` keeps more decimals than in PostgreSQL.

@@ -12,3 +12,5 @@
 
 **Second try.** Cells that mix integers, numerics, NULL, quoted constants, dates and timestamps held in `LATERAL` and in
 a subquery.
+
+**Second try.** Cells of five types of number in `LATERAL (VALUES …)` had PostgreSQL's values and types. Arithmetic on a column of an average and a `bigint` was refused (q102).

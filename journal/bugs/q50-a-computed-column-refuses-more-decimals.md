@@ -10,3 +10,5 @@
 
 **Cost.** Such a column is slower, and no scan skips by it. A cast to `numeric(p, s)` in the query avoids both.
 A computed column of an earlier version keeps its scale, unless that was a quotient's. `CREATE OR REPLACE TABLE … AS SELECT x::numeric …` frees it.
+
+**Second try.** Computed columns of sums, fields of times, series and recursion took any number of decimals. Those of `EXCEPT` did not (q89).

@@ -9,3 +9,5 @@
 **Test.** `test_q54_…` in `tests/bugs/test_sql.py`, and the long constants of `tests/sql/plain_numerics.txt`.
 
 **Cost.** None of its own.
+
+**Second try.** Long constants through subqueries, `VALUES` and `UNION` were exact. `VALUES (1e-25), (1e20)` could not be computed with (q102).

@@ -14,3 +14,8 @@ every average would be lost to it. The type cannot wait for the first rows eithe
 comes with the schema, to outlive its coordinator.
 
 **Test.** `test_q62_…` in `tests/test_plain_numerics.py`, expected to fail.
+
+**Why no default can have every digit.** `avg` of a `bigint` column can be 1700000000000000001.5 in one group and 0.33333333333333333333 in
+another. One scale for both takes 39 digits, so no choice from the query's types helps, however narrow its bounds. Text would hold them, but
+every client that now computes with an average would get strings. To fail where a digit is dropped would refuse each product of two quotients, which is
+answered today to 20 decimals.
