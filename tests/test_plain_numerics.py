@@ -363,3 +363,10 @@ def test_q102_numerics_of_any_lengths_meet(engines, sql):
 )
 def test_q103_a_constant_with_an_exponent_is_like_any_other(engines, sql):
     assert_same(engines, sql)
+
+
+@pytest.mark.parametrize("item", ["$1::numeric(100, 2)", "generate_series(v, $1)"])
+def test_a_parameter_beside_these_is_a_numeric(engines, item):
+    for connection in engines:
+        connection.pgconn.prepare(b"", f"SELECT {item} FROM amounts".encode())
+        assert connection.pgconn.describe_prepared(b"").param_type(0) == 1700

@@ -277,7 +277,7 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
         _ if let Some((precision, scale)) = beyond_decimals(&data_type) => {
             let [precision, scale] =
                 [precision, scale].map(|it| Expr::value(Value::Number(it.to_string(), false)));
-            let exact = call(TO_NUMERIC.name(), vec![value]);
+            let exact = convert(value, DataType::Numeric(ExactNumberInfo::None));
             call(PROVISIONAL.name(), vec![call(FIT_DIGITS.name(), vec![exact, precision, scale])])
         }
         // DataFusion cannot compare a decimal whose scale is negative.
@@ -492,7 +492,10 @@ fn function_call(mut function: Function) -> Result<Expr> {
         ("percentile_disc", [fraction]) if function.within_group.len() == 1 => {
             discrete_percentile(take(fraction), &function)
         }
-        ("to_number", _) => call(PROVISIONAL.name(), vec![Expr::Function(function)]),
+        // These yield plain `numeric`s.
+        _ if name == "to_number" || name.starts_with("numeric_") => {
+            call(PROVISIONAL.name(), vec![Expr::Function(function)])
+        }
         ("percentile_cont", [fraction])
             if function.within_group.len() == 1 && reads_column(fraction) =>
         {
