@@ -370,3 +370,13 @@ def test_a_parameter_beside_these_is_a_numeric(engines, item):
     for connection in engines:
         connection.pgconn.prepare(b"", f"SELECT {item} FROM amounts".encode())
         assert connection.pgconn.describe_prepared(b"").param_type(0) == 1700
+
+
+@cases(
+    places="SELECT round(4.4e131071, -131071) = 4e131071, trunc(5e-16383, 16383) = 5e-16383",
+    beyond="SELECT round(v, 20000), round(v, -200000), round(price, -200000) FROM amounts",
+    power="SELECT round(((1 - 1.500012345678e-1000) ^ 1.45e1003) * 1e1000)",
+    one="SELECT (id / id::numeric) ^ 1e500 FROM amounts",
+)
+def test_q104_rounding_and_powers_reach_as_far_as_a_numeric(engines, sql):
+    assert_same(engines, sql)

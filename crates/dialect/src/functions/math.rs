@@ -13,7 +13,10 @@ use num_bigint::BigInt;
 
 use super::casts::{digits_of, fitting_type, numeric_type};
 use super::decimal::{Computed, Decimal, Fault, MOST_DIGITS, Rounding};
-use super::number::{self, Number, is_number, is_plain_numeric, plain_numeric, provisional_type};
+use super::number::{
+    self, MOST_DECIMALS, MOST_WHOLE_DIGITS, Number, is_number, is_plain_numeric, plain_numeric,
+    provisional_type,
+};
 use super::numeric::{decimals, for_each_row, lost_float, numbers};
 use super::{Definition, Kernel, Returns, define};
 use crate::error::{out_of_range, raise};
@@ -126,15 +129,13 @@ pub fn rounded_type(of: &DataType, places: Option<i32>) -> DataType {
     }
 }
 
-/// PostgreSQL takes a count that is further from zero for this one.
-const MOST_PLACES: i32 = 2_000;
-
 fn places(count: &Number) -> i32 {
-    count.to_decimal().map_or(MOST_PLACES, short_places)
+    count.to_decimal().map_or(MOST_DECIMALS, short_places)
 }
 
+/// No `numeric` has a digit beyond these places.
 fn short_places(count: Decimal) -> i32 {
-    count.digits.clamp((-MOST_PLACES).into(), MOST_PLACES.into()) as i32
+    count.digits.clamp((-MOST_WHOLE_DIGITS - 1).into(), MOST_DECIMALS.into()) as i32
 }
 
 fn remainder(dividend: Decimal, divisor: Decimal) -> Computed {

@@ -28,8 +28,8 @@ pub use self::series::{NUMERIC_SERIES, steps_of_series};
 use super::decimal::{Computed, Decimal, Fault, MOST_DIGITS, Rounding};
 
 /// PostgreSQL's limits.
-const MOST_WHOLE_DIGITS: i32 = 131_072;
-const MOST_DECIMALS: i32 = 16_383;
+pub const MOST_WHOLE_DIGITS: i32 = 131_072;
+pub const MOST_DECIMALS: i32 = 16_383;
 const MOST_ROUNDED_DECIMALS: i32 = 1_000;
 const SIGNIFICANT_DIGITS: i32 = 16;
 /// PostgreSQL's digits are in base 10,000, and its choice of a scale shows it.

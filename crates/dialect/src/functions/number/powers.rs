@@ -75,8 +75,12 @@ pub fn power(base: Number, exponent: Number) -> Computed<Number> {
     // PostgreSQL's estimate has eight digits, which decides the scale of a result such as 10.
     let unit = 10_f64.powi((8 - magnitude_of_logarithm(&size)?).clamp(0, 300));
     let coarse = |value: f64| (value * unit).round() / unit;
-    let estimate =
-        if logarithm == 0.0 { 0.0 } else { coarse(coarse(logarithm) * estimate(&exponent)) };
+    let excess = size.clone().minus(Number::whole(1));
+    let estimate = match logarithm.abs() < 1e-280 {
+        // A double is too coarse for this logarithm, which is as good as the excess.
+        true => estimate(&excess.clone().times(&exponent)),
+        false => coarse(coarse(logarithm) * estimate(&exponent)),
+    };
     let scale = match short {
         Some(_) => Number::result_scale(0, &[&base]),
         None => Number::result_scale(magnitude_of_power(estimate), &[&base, &exponent]),
@@ -95,7 +99,7 @@ pub fn power(base: Number, exponent: Number) -> Computed<Number> {
     let whole_digits = (exponent.length() - exponent.scale).max(0);
     let wide = Wide::of(&size).zip(Wide::of(&exponent)).filter(|_| whole_digits <= 2);
     let result = raised(estimate, scale, wide.map(|(x, y)| x.ln() * y), |series| {
-        let more = if logarithm == 0.0 { 0 } else { Series::for_digits(whole_digits).bits };
+        let more = if excess.is_zero() { 0 } else { Series::for_digits(whole_digits).bits };
         let logarithm = Series { bits: series.bits + more }.ln(&size);
         ratio(logarithm * &exponent.digits, &power_of_ten(exponent.scale)) >> more
     })?;
