@@ -30,7 +30,7 @@ The struct needed no change in joins, exchanges, spills or files, since `jsonb` 
 grouped and sorted by a key of bytes. What does not know it fails loudly. Its arithmetic is that of big integers.
 
 DataFusion's planner asks for the type of each operand, and would refuse to add to a struct. So a plan as
-written has a decimal in its place, and typing takes that disguise off.
+written has a decimal in its place, as it has for one of 256 bits, and typing takes that disguise off.
 
 A `numeric(p, s)` stays in 128 bits, and so do its sums and its short products, so the rows of a large table
 meet a plain `numeric` only where each is divided, or compared with an average. A choice such as `coalesce(price, 0)` stays there too, unless
