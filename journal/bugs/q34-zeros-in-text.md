@@ -14,4 +14,4 @@ operation. The first fix is gone.
 **Cost.** In those statements such choices are slower. Others keep them in 128 bits, so a number that reaches the client as a number
 can still have other zeros.
 
-**Second try.** Twenty ways to make text of a choice were as in PostgreSQL. A quoted number in a `UNION`, and an array that an item of another scale was added to or removed from, had other zeros, which is fixed.
+**Second try.** Twenty ways to make text of a choice were as in PostgreSQL. A quoted number in a `UNION`, and an array that an item of another scale was added to or removed from, had other zeros. So had `greatest(0, price)` of a price of 0.00, since it did not choose the first of equal values. All are fixed.

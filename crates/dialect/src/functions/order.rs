@@ -9,7 +9,7 @@ use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BinaryViewArray, ListArray, StructArray, new_null_array,
 };
 use datafusion::arrow::compute::SortOptions;
-use datafusion::arrow::datatypes::{DataType, Field, Float64Type};
+use datafusion::arrow::datatypes::{DataType, Field, Float64Type, UInt32Type};
 use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::common::Result;
 use pivotwell_protocol::SqlState;
@@ -28,13 +28,17 @@ pub static ORDER_KEY: Function = LazyLock::new(|| {
     define("order_key", as_given, key_type, |args, _| Ok(Arc::new(order_keys(&args[0])?)))
 });
 
-/// The key, the value and the key's length. So the least or the greatest can be turned back.
+/// The key, the value and the key's length. So the least or the greatest can be turned back. A second argument
+/// is a constant that ranks equal values.
 pub static KEYED: Function = LazyLock::new(|| {
     define("keyed_value", as_given, key_type, |args, _| {
         let values = encoding(args[0].data_type())?.convert_columns(&args[..1])?;
+        let rank = args.get(1).and_then(|it| it.as_primitive_opt::<UInt32Type>()?.values().first());
+        let rank = rank.map_or(vec![], |it| it.to_be_bytes().into());
         strictly::<BinaryViewArray, _>(&[Arc::new(order_keys(&args[0])?)], |row| {
-            let key = row.bytes(0);
-            Ok(Some([key, values.row(row.at).data(), &key.len().to_le_bytes()].concat()))
+            let (key, value) = (row.bytes(0), values.row(row.at));
+            let length = key.len() + rank.len();
+            Ok(Some([key, &rank, value.data(), &length.to_le_bytes()].concat()))
         })
     })
 });

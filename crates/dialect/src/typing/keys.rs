@@ -133,9 +133,11 @@ fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>
     if args.iter().any(|arg| is_composite(arg, schema)) {
         match name {
             "greatest" | "least" => {
-                let finishes = args.iter_mut().map(|arg| reversibly(arg, schema));
-                let finish = finishes.collect::<Result<Vec<_>>>()?.swap_remove(0);
-                return Ok(Some(finish(call.func.call(std::mem::take(args)))));
+                let like = lit(ScalarValue::try_from(args[0].get_type(schema)?)?);
+                // Of equal values the first is chosen.
+                let rank = |at: u32| lit(if name == "least" { at } else { !at });
+                let keys = args.drain(..).zip(0..).map(|(arg, at)| KEYED.call(vec![arg, rank(at)]));
+                return Ok(Some(OF_KEYED.call(vec![call.func.call(keys.collect()), like])));
             }
             "nullif" if !args[0].is_volatile() => return null_if(args, schema).map(Some),
             "nullif" if holds_plain_numeric(&args[0].get_type(schema)?) => {
