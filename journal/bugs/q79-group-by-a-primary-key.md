@@ -11,3 +11,5 @@ writes enforce and that have no NULL count, so one that is `NOT ENFORCED` is sti
 **Test.** `test_q79_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** Pinning a table looks up its layout, which the coordinator holds in memory.
+
+**Second try.** Thirty statements with keys of one and two columns, outer joins, `USING`, renamed columns, `WITH` queries of the same name and grouping sets were answered or refused as in PostgreSQL.

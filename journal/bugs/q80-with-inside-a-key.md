@@ -12,3 +12,5 @@ The fuzzer draws recursion inside a value again.
 **Test.** `test_q80_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** None.
+
+**Second try.** Subqueries that are written alike and mean other columns or other `WITH` queries, in items, keys, `ON` and `LATERAL`, were as in PostgreSQL.

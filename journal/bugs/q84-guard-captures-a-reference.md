@@ -12,3 +12,5 @@ that they would capture is not repeated there. To number the tables in the binde
 **Test.** `test_q84_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** None.
+
+**Second try.** Guards of `coalesce`, `CASE` and `AND` around `LATERAL` items whose alias hides an outer table were as in PostgreSQL.

@@ -11,3 +11,5 @@ by their provisional types. [q82](q82-using-with-a-lateral-type.md) mended the s
 **Test.** `test_q85_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** Such a statement is typed more often while it is planned.
+
+**Second try.** `USING` beside `INTERSECT` and `EXCEPT`, and with a side that reads a query two levels out, had PostgreSQL's types.

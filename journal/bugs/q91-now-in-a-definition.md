@@ -10,3 +10,5 @@ reads these constants once, when the definition is made. The documents admitted 
 **Test.** `test_q91_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** The zone of a view or a table in the catalog has `@` and the instant after it. Older definitions have none, and are read as before.
+
+**Second try.** `'now'` and `'tomorrow'` as defaults of five types and of an array, through text, and in a view, were as in PostgreSQL.

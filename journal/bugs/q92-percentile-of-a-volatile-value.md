@@ -11,3 +11,5 @@ each computed the value.
 **Test.** `test_q92_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** Such a list holds the NULLs too until its group is complete.
+
+**Second try.** Volatile values under several fractions, a varying fraction, `DESC` and `mode()` were each drawn once.

@@ -9,3 +9,5 @@
 **Test.** `test_q93_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** None.
+
+**Second try.** Brackets around `VALUES`, `WITH` and unions, with `ORDER BY` behind them, and a column that is called `values`, were as in PostgreSQL.

@@ -11,3 +11,5 @@ They do not enter a view that hides rows, nor a query that is computed once.
 **Test.** `test_q94_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** None.
+
+**Second try.** Conditions passed through sorts, joins and `HAVING`, and rightly not through `LIMIT`, a window, `DISTINCT ON`, `ROLLUP` or an outer join.

@@ -10,3 +10,5 @@
 **Test.** `test_q96_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** That `CREATE TABLE AS` needs a cast.
+
+**Second try.** Bits as defaults, through `UNION` and into `char(n)`, and `current_time` into text, were stored as in PostgreSQL.
