@@ -13,3 +13,6 @@ had 13 rows and not 1,920,800, and chose joins that suit 13 rows.
 in 6 runs of 120 before, and in none of 120 after, of which the slowest took under 10 s.
 
 **Cost.** The later branch reads a copied table whole, as the other did already.
+
+**Second try.** Any union let a filter through, so a `UNION ALL` of tables inside one branch had the bug still. Now only a union
+does whose branches share a copied scan. `a_union_within_one_branch_…` fails without that.

@@ -5,6 +5,8 @@
 //! outer join then *distorts* that key: it yields rows that the query never has. The filter's join
 //! drops those, and nothing that can fail may see them first.
 
+use std::collections::BTreeSet;
+
 use pivotwell_protocol::{
     Blocks, BroadcastId, ColumnId, JoinKind, Operator, PivotKind, Rows, RuntimeFilter, Side, Span,
     Strategy,
@@ -48,8 +50,8 @@ impl Fate {
 struct Above {
     fate: Fate,
     can_fail: bool,
-    /// The filter goes to all branches of a union.
-    has_union: bool,
+    /// The filter goes to both branches of a split.
+    has_split: bool,
 }
 
 /// A filter on its way down.
@@ -157,7 +159,7 @@ pub fn runtime_filter(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivo
             &mut offer,
             &mut filtered.probe,
             column,
-            Above { fate, can_fail: false, has_union: false },
+            Above { fate, can_fail: false, has_split: false },
         ) {
             let values =
                 offer.narrowed.iter().map(|&column| Narrowing::Values { column, distinct });
@@ -202,6 +204,20 @@ fn filter_on<'a>(facts: &Facts, key: ColumnId, side: &'a [Blocks]) -> Offer<'a> 
     }
 }
 
+/// Whether two of a union's `branches` have yet to read the same copied scan.
+fn is_split(branches: &[Plan]) -> bool {
+    let mut earlier = BTreeSet::new();
+    branches.iter().any(|branch| {
+        let mut copies = BTreeSet::new();
+        branch.visit(&mut |node| {
+            if let Plan::Source(Source { origin: Origin::Table(scan), stage: None, .. }) = node {
+                copies.extend(scan.is_copied.then_some(scan.id));
+            }
+        });
+        copies.into_iter().any(|scan| !earlier.insert(scan))
+    })
+}
+
 impl Courier<'_> {
     /// Whether a scan in `plan` took the filter.
     fn offer(
@@ -215,7 +231,7 @@ impl Courier<'_> {
         let taken = match plan {
             // Narrowed alone, one copy would make the other look small enough for any join.
             Plan::Source(Source { origin: Origin::Table(scan), stage: None, .. })
-                if !scan.is_copied || above.has_union =>
+                if !scan.is_copied || above.has_split =>
             {
                 let taken = self.offer_keys(offer, scan, column, above.fate)
                     || self.offer_span(offer, scan, column);
@@ -242,11 +258,10 @@ impl Courier<'_> {
                     taken
                 }),
             Plan::Union(inputs) => {
+                let above = Above { has_split: above.has_split || is_split(inputs), ..above };
                 inputs
                     .iter_mut()
-                    .map(|input| {
-                        self.offer(offer, input, column, Above { has_union: true, ..above })
-                    })
+                    .map(|input| self.offer(offer, input, column, above))
                     .filter(|&taken| taken)
                     .count()
                     > 0

@@ -7,6 +7,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::Planner;
+use crate::plan::{Origin, Scan, ScanId, Source};
 use crate::tests::{Declared, Story};
 
 const STAR: [Declared; 3] =
@@ -146,6 +147,24 @@ fn a_scan_that_a_split_has_copied_is_not_filtered_in_one_branch_alone() {
         story.pivots.iter().any(|it| it.kind == PivotKind::RuntimeFilter)
     };
     assert_eq!([false, true].map(is_filtered), [true, false]);
+}
+
+#[test]
+fn a_union_within_one_branch_of_a_split_is_no_way_to_a_copied_scan() {
+    let tables = [STAR[0], ("depots", 1_000_000, 1000)];
+    let mut story = Story::new(&tables, as_written(JoinStrategy::Auto));
+    let mut branch = story.planner.plans[0].clone();
+    branch.rewrite(&mut |node| {
+        if let Plan::Source(Source { origin: Origin::Table(scan), stage: None, .. }) = node {
+            let another = Plan::source(Origin::Table(Scan { id: ScanId(1), ..scan.clone() }));
+            *node = Plan::Union(vec![node.clone(), another]);
+        }
+    });
+    let mut branches = [branch.clone(), branch];
+    reorder::note_copies(&mut branches);
+    story.planner.plans[0] = branches[0].clone();
+    story.run_until(|_| false);
+    assert!(story.pivots.iter().all(|it| it.kind != PivotKind::RuntimeFilter));
 }
 
 #[test]
