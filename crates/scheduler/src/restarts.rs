@@ -118,10 +118,14 @@ impl Restarts {
 }
 
 /// Whether a worker that has been draining for `elapsed` may be let go. One that is leaving for good
-/// is waited for. One that restarts is wanted back soon.
+/// is waited for. One that restarts is wanted back soon, unless it has been pinned for precious rows
+/// that it has made since.
 pub fn may_leave(worker: &Worker, elapsed: Duration, reliance: impl Fn() -> Reliance) -> bool {
     match worker.wear {
-        Wear::Light | Wear::Heavy if elapsed > GRACE => reliance() <= Reliance::Precious,
+        Wear::Light | Wear::Heavy if elapsed > GRACE => match reliance() {
+            Reliance::Precious => !worker.pinned,
+            other => other < Reliance::Precious,
+        },
         _ => worker.running.is_empty() && reliance() == Reliance::None,
     }
 }

@@ -205,6 +205,11 @@ fn a22_a_second_review_names_the_count_that_led_to_the_first() {
 }
 
 #[test]
+fn r12_a_worker_that_restarts_stays_for_unrepeatable_rows_that_it_has_just_made() {
+    simulate_poison(9_222_905).unwrap();
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     (0..50).for_each(|seed| assert_eq!(simulate(seed), simulate(seed)));
     (0..50).for_each(|seed| assert_eq!(simulate_takeovers(seed), simulate_takeovers(seed)));
