@@ -148,10 +148,9 @@ def test_a19_tpcds_67_keeps_the_fifth_promise(tmp_path):
 
         def seconds(lie: str | None) -> float:
             database.set_statistics(LIES.get(lie))
-            return database.check(sql).seconds
+            return statistics.median(database.check(sql).seconds for _ in range(5))
 
-        turns = [[seconds(lie) for lie in (None, *LIES)] for _ in range(5)]
-        true, *false = map(statistics.median, zip(*turns, strict=True))
+        true, *false = map(seconds, (None, *LIES))
         assert max(false) <= 1.5 * true
 
 
