@@ -11,3 +11,7 @@ down to 32, before its query fails.
 **Tests.** `test_a12_a_final_aggregate_spills_on_the_smallest_worker`.
 
 **Cost.** A query that cannot fit is tried up to twice more.
+
+**Second try.** Twelve other aggregates over the same groups on 192 MiB all passed. Under `ROLLUP`, whose total is one group of
+1.2 million rows, eight passed. `mode` and two `count(DISTINCT …)` ended in 53200, and `array_agg` and `percentile_disc` of text
+passed 300 s.

@@ -15,3 +15,6 @@ Without one, only keys are marked, for which SQL's equality is the right one.
 **Second try.** An anti join and a full join that tell -0 from 0 by its text and by `atan2`: some twenty runs of
 each on 2 and 64 workers, under chaos, false statistics and one kill or SIGTERM a run, with a client that read
 at once. No wrong answer and no error.
+
+**Second try.** Semi, anti, mark, left and full joins whose condition tells equal values apart by their text: `real`, `numeric`
+scales, intervals, `jsonb`, arrays and rows, also as keys and under chaos. All 315 answers were right.

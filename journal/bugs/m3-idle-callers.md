@@ -22,3 +22,5 @@ calmed down: 12,000 changes of links with no cut. Each late answer had a worker 
 a handshake. With m7 there were 300 changes, and 63 scans were right before the test's ten minutes ran out, on a crowded machine.
 Since then the direct ping's head start also follows how late such pings have been, and only 16 links are tried again at once
 (`m3_late_answers_…`). Under load, or just after a short cut, a detour can therefore be found up to one patience later.
+
+With [m8](m8-links-stay-in-doubt-after-a-cut.md)'s fix the long test passes.

@@ -11,3 +11,6 @@ links, which added to the load that had made the handshake late.
 **Test.** `m7_…` in `crates/transport/src/flight/tests/detours.rs`.
 
 **Cost.** Behind a proxy that accepts connections and passes nothing on, broken links are found one call at a time.
+
+**Second try.** It fell short on 240 starved workers: a connection that was made again was not seen to be shaking hands, and nine
+others were still asked. [m8](m8-links-stay-in-doubt-after-a-cut.md) replaced the rule.

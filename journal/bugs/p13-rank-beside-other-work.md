@@ -19,3 +19,6 @@ beside which another attempt took memory is made again.
 in the simulator's stories. The first and the third way have no test of their own.
 
 **Cost.** A query that cannot fit is tried up to twice more. Beside an attempt that never ends, it waits and does not fail.
+
+**Second try.** By reading only. Only that one place makes a worker fail a task with 53000, and each such try first waits 15 s, so
+the uncounted tries cannot spin. A query waits without end only beside attempts that never end on every worker.

@@ -6,3 +6,6 @@
 has not pivoted yet keeps its plan and its version, and has no such row.
 
 **Test.** The first `test_r6_…` in `tests/bugs/test_core.py`. **Cost.** None.
+
+**Second try.** 453 runs of TPC-H, TPC-DS and the freight joins under three lies, some with chaos or with no samples or footers,
+made 4,170 pivots. Every version had its row and a known kind, and no count of rows lacked its bytes. No worker failed in them.

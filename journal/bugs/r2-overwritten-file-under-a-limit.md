@@ -12,3 +12,7 @@ unchanged after it had been read.
 **Test.** `test_r2_…` in `tests/bugs/test_core.py`.
 
 **Cost.** One `fstat` for each batch of a file in a folder.
+
+**Second try.** Parquet and CSV under `LIMIT`, `OFFSET`, a join, two scans, top-N and `CREATE TABLE AS`, while the file was
+overwritten in place, through a mapping, with its old time put back, truncated or replaced. Of 84 runs 80 ended in 58030, and four
+had one version.

@@ -15,3 +15,7 @@ the bytes of their join's columns. Spills are also logged from heartbeats and fr
 its own (r11 says of which kind), and the joins keep their ids.
 
 **Cost.** None.
+
+**Second try.** 453 runs of TPC-H, TPC-DS and the freight joins under three lies, some with chaos or with no samples or footers,
+made 4,170 pivots. Every version had its row and a known kind, and no count of rows lacked its bytes. No worker failed in them.
+The simulator then found [a22](a22-a-pivot-logged-with-an-old-count.md).

@@ -11,3 +11,5 @@ other output is copied first.
 **Test.** `r3_r8_and_r9_…` in `crates/simulator/src/tests.rs`.
 
 **Cost.** Nothing is pruned for the emptiness of such an exchange.
+
+**Second try.** 112,000 new seeds of the simulator, each also with hazards and draws. None of those failed.
