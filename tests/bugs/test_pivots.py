@@ -15,6 +15,7 @@ from benchmarks.hostile.cases import draw
 from harness.client import Client
 from harness.cluster import Cluster, wait_until
 from harness.scenes import attach_queries
+from tests.bugs import known_issue
 
 BLIND = {"sampling": "off", "file_statistics": "off"}
 #: It streams the left table of a join, which is then decided row by row.
@@ -323,6 +324,19 @@ def test_a12_a_final_aggregate_spills_on_the_smallest_worker(tmp_path):
     with running(tmp_path, slots=2, memory="192MiB", lines=lines) as (_, client):
         for call in "sum", "var_pop":
             assert client.run(sql.format(call)).rows == [(1_200_000,)]
+
+
+@pytest.mark.long
+@known_issue("on 192 MiB, mode or array_agg under a ROLLUP of a million groups fails or crawls")
+@pytest.mark.parametrize("call", ["mode() WITHIN GROUP (ORDER BY v)", "array_agg(s)"])
+def test_a23_a_total_that_collects_its_rows_spills_beside_many_small_groups(tmp_path, call):
+    lines = """
+        SELECT i * 7919 % 600000 AS k, 'text value number ' || i * 613 % 200003 AS s, i % 1000 AS v
+        FROM range(1200000) t(i)
+    """
+    sql = f"SELECT count(x) FROM (SELECT {call} AS x FROM lines GROUP BY ROLLUP (k, s)) g"
+    with running(tmp_path, slots=2, memory="192MiB", lines=lines) as (_, client):
+        assert client.run(sql).rows == [(1_800_001,)]
 
 
 def test_a13_bit_xor_of_distinct_values_can_be_grouped(tmp_path):
