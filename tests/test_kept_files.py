@@ -11,11 +11,13 @@ from harness.preload import preloading
 from tests.bugs.test_promises import GATED_ROWS, ROWS, stage
 from tests.bugs.test_storage import (
     catalog_command,
+    error_of,
     holders,
     remove_catalog,
     restore_and_accept,
     run,
     small_cluster,
+    start_another,
 )
 
 SHORT = "SELECT name, files_under_replicated FROM system.tables WHERE files_under_replicated > 0"
@@ -144,6 +146,17 @@ def test_s26_copies_that_are_damaged_in_different_blocks_are_joined(tmp_path):
         cluster.start()
         wait_until(lambda: all(it.read_bytes() == good for it in copies), "both to be mended")
         assert run(cluster, "SELECT count(DISTINCT x), max(x) FROM t") == expected
+
+
+def test_s30_a_clone_of_hard_links_leaves_the_original_its_id(tmp_path):
+    with small_cluster(tmp_path, workers=1) as cluster:
+        run(cluster, "CREATE TABLE t WITH (copies = 1) AS SELECT 1 AS n")
+        own, clone = cluster.workers[0].dir, tmp_path / "clone"
+        before = (own / "tables/disk").read_text()
+        subprocess.run(["cp", "-al", own, clone], check=True)
+        start_another(cluster, clone)
+        wait_until(lambda: (clone / "tables/disk").exists() and cluster.active_workers() == 2, "it")
+        assert (own / "tables/disk").read_text() == before
 
 
 #: A folder cannot be listed while it has a file `stuck`.

@@ -14,3 +14,5 @@ worker whose folder has been given another id shows a failed disk.
 **Test.** `test_s30_…` in `tests/bugs/test_second_tries.py`.
 
 **Cost.** A worker on a clone now joins, where it was refused. Files of the clone that no table needs are deleted.
+
+**Second try.** A clone of hard links wrote its new id into the original too, which then showed a failed disk. It now writes a new file.

@@ -130,6 +130,8 @@ impl Folder {
 
     /// At its next opening it is a new disk, with the same files.
     pub fn give_up_id(&self) -> io::Result<()> {
+        // A clone may be made of hard links, and the original must keep its id.
+        absent_is_fine(fs::remove_file(self.path.join(IDENTITY)))?;
         self.overwrite(IDENTITY, &format!("{}\n", DiskId(rand::random())))
     }
 
