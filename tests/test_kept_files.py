@@ -148,6 +148,47 @@ def test_s26_copies_that_are_damaged_in_different_blocks_are_joined(tmp_path):
         assert run(cluster, "SELECT count(DISTINCT x), max(x) FROM t") == expected
 
 
+@pytest.mark.parametrize(
+    "harm", ["another block", "its footer", "its second half", "the same block"]
+)
+def test_s26_the_first_read_has_the_good_blocks_of_damaged_copies(tmp_path, harm):
+    """One copy is damaged near its start, and the other in `harm`."""
+    digest = "SELECT count(DISTINCT x), max(x) FROM t"
+    with small_cluster(tmp_path) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT md5(value::text) AS x FROM generate_series(1, 5000)")
+        expected = run(cluster, digest)
+        cluster.stop()
+        first, second = (disks.copies_on(worker)[0] for worker in cluster.workers)
+        good = first.read_bytes()
+
+        def flipped(place: int) -> bytes:
+            return good[:place] + bytes([good[place] ^ 1]) + good[place + 1 :]
+
+        first.write_bytes(flipped(100))
+        place = {"another block": 20_000, "its footer": len(good) - 20, "the same block": 200}
+        second.write_bytes(flipped(place[harm]) if harm in place else good[: len(good) // 2])
+        cluster.start()
+        if harm == "the same block":
+            assert error_of(cluster, digest).sqlstate == "XX001"
+        else:
+            assert run(cluster, digest) == expected
+            wait_until(lambda: first.read_bytes() == second.read_bytes() == good, "the repair")
+
+
+def test_s26_a_block_that_no_checksum_vouches_for_is_not_believed(tmp_path):
+    with small_cluster(tmp_path) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT md5(value::text) AS x FROM generate_series(1, 5000)")
+        cluster.stop()
+        copies = [disks.copies_on(worker)[0] for worker in cluster.workers]
+        damaged = bytearray(copies[0].read_bytes())
+        damaged[100] ^= 1
+        copies[0].write_bytes(damaged)
+        copies[1].write_bytes(damaged[:-20])
+        cluster.start()
+        assert error_of(cluster, "SELECT count(DISTINCT x) FROM t").sqlstate == "XX001"
+        assert [copy.read_bytes() for copy in copies] == [damaged, damaged[:-20]]
+
+
 def test_s30_a_clone_of_hard_links_leaves_the_original_its_id(tmp_path):
     with small_cluster(tmp_path, workers=1) as cluster:
         run(cluster, "CREATE TABLE t WITH (copies = 1) AS SELECT 1 AS n")

@@ -11,5 +11,8 @@ got it further. The keeper has one holder fetch a file whose copies are all dama
 
 **Tests.** `test_s26_…`.
 
-**Cost.** A read between the loss of the last listed copy and its salvage still fails. A copy whose footer is damaged
-gives no block.
+**Cost.** Workers have one more request. Before a query fails for a file of which no disk has a good copy, all disks give an inventory.
+
+**Second try.** The first read after a start still gave XX001, if it came before the salvage. A copy that was cut short or damaged
+in its footer gave no block, so the file was lost for good. Now a query that finds only damaged copies has them joined at once. A copy that has
+lost its checksums gives its blocks as they lie, and the new copy is verified by those of the other before it gets its name.

@@ -14,6 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Metadata, TryLockError};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -25,7 +26,7 @@ use pivotwell_protocol::{Bytes, DiskId, EpochId, FileId, Health, Inventory, Stam
 use tempfile::NamedTempFile;
 
 use crate::archive::ArchiveFile;
-use crate::seal::{Sealed, damaged, is_damage, pieces};
+use crate::seal::{Sealed, damaged, is_damage, pieces, read};
 
 const FOLDER: &str = "tables";
 const DRAFTS: &str = "drafts";
@@ -206,6 +207,14 @@ impl Folder {
             _ => Ok(sealed),
         });
         opened.inspect_err(|cause| self.suspect(id, cause))
+    }
+
+    /// Fails for a copy whose checksums are whole, since those have the last word on its bytes.
+    pub fn read_unsealed(&self, id: FileId, range: Range<u64>) -> io::Result<bytes::Bytes> {
+        match self.open_copy(id, None) {
+            Ok(_) => Err(damaged("it has its checksums")),
+            Err(_) => read(&File::open(self.place(id))?, range),
+        }
     }
 
     /// Notes why a copy could not be read. A damaged one stays until it is replaced, since its

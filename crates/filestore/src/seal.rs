@@ -149,7 +149,7 @@ fn number(bytes: &[u8]) -> u64 {
     bytes.first_chunk().map_or(0, |word| u64::from_le_bytes(*word))
 }
 
-fn read(file: &File, range: Range<u64>) -> io::Result<Bytes> {
+pub fn read(file: &File, range: Range<u64>) -> io::Result<Bytes> {
     read_range(file, range)?.ok_or_else(|| damaged("it has been cut short"))
 }
 

@@ -28,6 +28,9 @@ impl FileService for FileStore {
             FileRequest::Read { id, checksum, range, urgency } => {
                 with_end(self.clone().pieces(id, checksum, range, urgency))
             }
+            FileRequest::ReadUnsealed { id, range } => {
+                with_end(self.clone().unsealed(id, range).into_stream())
+            }
             FileRequest::Keep { file, urgency } => {
                 let (progress, mut signs) = mpsc::channel(1);
                 let signs = stream::poll_fn(move |cx| signs.poll_recv(cx));
@@ -74,6 +77,11 @@ impl FileStore {
             }))
         };
         opening.try_flatten_stream().map_err(|cause| read_error(&cause))
+    }
+
+    pub(crate) async fn unsealed(self, id: FileId, range: Range<u64>) -> Result<Bytes> {
+        let reading = self.on_disk(move |folder| folder.read_unsealed(id, first_block(range)));
+        reading.await.map_err(|cause| read_error(&cause))
     }
 
     pub(crate) fn pieces(

@@ -165,6 +165,8 @@ pub struct FileCall {
 pub enum FileRequest {
     /// These bytes, verified before they are sent.
     Read { id: FileId, checksum: u64, range: Range<u64>, urgency: Urgency },
+    /// These bytes as they lie, of a copy that has lost its own checksums. The asker must verify them.
+    ReadUnsealed { id: FileId, range: Range<u64> },
     /// Have a verified and synced copy: the one at hand if it is good, or else one of a holder's.
     Keep { file: Arc<File>, urgency: Urgency },
     /// Answered with those of the files of which the disk has no good copy.

@@ -7,12 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use pivotwell_protocol::{DiskId, Error, FileId, FileReply, FileRequest, Holder, Result, SqlState};
+use pivotwell_protocol::{
+    DiskId, Error, FileId, FileReply, FileRequest, Holder, Result, SqlState, Urgency,
+};
 use pivotwell_scheduler::Location;
 
 use super::Storage;
-use super::reading::holders_of;
+use super::reading::{file_of, holders_of};
 
 impl Storage {
     /// A file of which nothing could be learned is left out.
@@ -36,12 +39,50 @@ impl Storage {
             }
         }
         let rest: BTreeSet<_> = files.into_iter().filter(|it| !found.contains_key(it)).collect();
+        let disks = Vec::from_iter(answered.values().cloned());
         let mut locations = match rest.is_empty() {
             true => BTreeMap::new(),
             false => self.blocking(move |it| it.listed(rest, &answered)).await.unwrap_or_default(),
         };
+        let lost = locations.iter().filter(|(_, it)| matches!(it, Location::Nowhere));
+        for (file, holders) in self.damaged_copies(lost.map(|it| *it.0).collect(), &disks).await {
+            found.extend(self.salvage(file, holders).await.map(|holder| (file, vec![holder])));
+        }
         locations.extend(found.into_iter().map(|(file, on)| (file, Location::On(on))));
         locations.into_iter().collect()
+    }
+
+    /// Those of `files`, of which no disk has a good copy, that are on several.
+    async fn damaged_copies(
+        &self,
+        files: BTreeSet<FileId>,
+        disks: &[Arc<Holder>],
+    ) -> BTreeMap<FileId, Vec<Arc<Holder>>> {
+        let asking = disks.iter().filter(|_| !files.is_empty()).map(|holder| async move {
+            (self.0.workers.ask(holder, FileRequest::Inventory { fence: false }).await, holder)
+        });
+        let mut damaged = BTreeMap::<_, Vec<_>>::new();
+        for (answer, holder) in join_all(asking).await {
+            let Ok(FileReply::Inventory(inventory)) = answer else { continue };
+            for (file, ..) in inventory.copies.iter().filter(|it| files.contains(&it.0)) {
+                damaged.entry(*file).or_default().push(holder.clone());
+            }
+        }
+        damaged.retain(|_, holders| holders.len() > 1);
+        damaged
+    }
+
+    /// Has one of `holders` join their good blocks, as the keeper would too late for this query.
+    async fn salvage(&self, id: FileId, holders: Vec<Arc<Holder>>) -> Option<Arc<Holder>> {
+        let manifests = self.blocking(|storage| storage.0.catalog.manifests()).await.ok()?;
+        let (table, entry) = manifests.tables.values().find_map(|table| {
+            table.entries().find(|entry| entry.id == id).map(|entry| (&table.name, entry))
+        })?;
+        let (mut file, target) =
+            (file_of(table, entry, &manifests, &self.0.roster.borrow()), holders.first()?.clone());
+        file.stored.as_mut()?.holders = holders;
+        let request = FileRequest::Keep { file: file.into(), urgency: Urgency::Statement };
+        self.0.workers.ask(&target, request).await.ok().map(|_| target)
     }
 
     /// Of files that none of the disks that have `answered` has: whether another may.
