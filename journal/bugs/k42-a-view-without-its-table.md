@@ -15,3 +15,6 @@ still exists. Such a drop requires that no more views depend on what it drops.
 **Second try.** A table was dropped with `CASCADE` and made again with other columns, and the view still committed, and
 failed when it was read. The premise asked only for the name. It now asks for the same table, or for one with the same
 columns, which the view would have followed anyway. `test_k42_a_view_does_not_commit_…` shows it.
+
+**Second try**, in both orders at two coordinators. What the view reads was replaced by a view or a table with other columns or
+types, and a view that came last got 40001. Two views that are replaced at once can still come to read each other, and then give 42P17.

@@ -27,3 +27,7 @@ and those that compute 1 to 3%.
 Behind a proxy, a detour comes after half a patience and not a third. Certificates that were made earlier keep their P-384 keys, and work.
 
 **Tried.** Putting X25519 first changed nothing: the server ranks the groups by itself.
+
+**Second try.** Eight workers joined and wrote while links let connections open and dropped all data: one link, a ring, and all
+from three workers to four. The same links were cut one way. No attempt was retried. The first join over the ring took 2.8 s, where it
+had taken 0.9 before the fix, and later ones no longer. Certificates of `2a11e0a` still work.

@@ -12,3 +12,6 @@ against the disk. A write waits 45 s for a worker that is joining.
 **Tests.** `test_p22_…`, in which one worker cannot list its folder.
 
 **Cost.** None.
+
+**Second try.** The syncs of one worker hung: all of them, those of its archive, or those of its stamp. No statement failed. Among three
+workers none waited. Among two, changes waited for up to 46 s in all, until the disk showed as failed.

@@ -11,3 +11,5 @@ A pause between that question and the start of the query still gave XX001. Now t
 begun, and from that moment on any long gap in the coordinator's reports turns a missing file into 40001.
 
 **Tests.** `test_p25_…` in `tests/bugs/test_promises.py` and `tests/bugs/test_history.py`. **Cost.** None.
+
+**Second try.** `COMMIT`, `INSERT`, `FETCH`, `ROLLBACK TO`, `ANALYZE`, `EXPLAIN ANALYZE`, `CREATE TABLE AS` and an export each came first after the pause. None gave XX001.

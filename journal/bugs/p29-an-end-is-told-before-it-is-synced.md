@@ -10,3 +10,5 @@ whole answer. After the coordinator's disk had lost what was not synced, their r
 **Fix.** A transaction of the recorder that has an end is synced before anybody hears of it.
 
 **Cost.** On SQLite each query waits for one sync. Those that end together share it.
+
+**Second try.** With two coordinators on one file, neither a query over either protocol nor an export ended while the sync was held.

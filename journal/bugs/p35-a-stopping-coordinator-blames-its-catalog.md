@@ -12,3 +12,6 @@ start again, refuses with 57P03.
 **Test.** `test_p35_…` in `tests/bugs/test_admitted.py`.
 
 **Cost.** None.
+
+**Second try.** Eight writers met ten SIGTERMs on each catalog. They got 57P01 or lost their connections. Every confirmed row was there once, and
+none that had been refused.
