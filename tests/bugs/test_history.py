@@ -14,7 +14,7 @@ from harness import disks, flight
 from harness.client import Client
 from harness.cluster import wait_until
 from harness.preload import preloading
-from tests.bugs import on_each_catalog
+from tests.bugs import known_issue, on_each_catalog
 from tests.bugs.test_files import write
 from tests.bugs.test_promises import stage
 from tests.bugs.test_storage import run, small_cluster
@@ -41,6 +41,26 @@ def test_p19_a_query_whose_last_rows_were_never_sent_has_not_finished(tmp_path):
             [("failed",)],
             [("cancelled",)],
         )
+
+
+@known_issue("an adopted query with an empty answer is called finished before its client comes")
+def test_p42_an_adopted_query_with_no_rows_waits_for_its_client(tmp_path):
+    adopted = "SELECT state FROM system.queries WHERE takeovers = 1"
+    with small_cluster(tmp_path, workers=1, coordinators=2) as cluster:
+        run(cluster, "CREATE TABLE t WITH (copies = 1) AS SELECT 1 AS n")
+        cluster.workers[0].pause()
+        with flight.bare(cluster) as client:
+            info = client.get_flight_info(flight.query("SELECT n FROM t WHERE n % 2 = 0"))
+            cluster.coordinator.kill()
+        cluster.workers[0].resume()
+        cluster.addresses = cluster.coordinators[1].doors
+        wait_until(lambda: run(cluster, adopted), "its adoption")
+        with pytest.raises(TimeoutError):
+            wait_until(lambda: run(cluster, adopted) == [("finished",)], "a false end", 2)
+        with flight.bare(cluster) as client:
+            answer = client.do_get(info.endpoints[0].ticket).read_all()
+        assert (answer.column_names, answer.num_rows) == (["n"], 0)
+        assert run(cluster, adopted) == [("finished",)]
 
 
 def test_p19_a_flight_query_finishes_only_once_its_rows_are_fetched(tmp_path):
