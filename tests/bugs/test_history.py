@@ -14,7 +14,7 @@ from harness import disks, flight
 from harness.client import Client
 from harness.cluster import wait_until
 from harness.preload import preloading
-from tests.bugs import known_issue, on_each_catalog
+from tests.bugs import on_each_catalog
 from tests.bugs.test_files import write
 from tests.bugs.test_promises import stage
 from tests.bugs.test_storage import run, small_cluster
@@ -43,9 +43,8 @@ def test_p19_a_query_whose_last_rows_were_never_sent_has_not_finished(tmp_path):
         )
 
 
-@known_issue("an adopted query with an empty answer is called finished before its client comes")
 def test_p42_an_adopted_query_with_no_rows_waits_for_its_client(tmp_path):
-    adopted = "SELECT state FROM system.queries WHERE takeovers = 1"
+    adopted = "SELECT state FROM system.queries WHERE takeovers > 0"
     with small_cluster(tmp_path, workers=1, coordinators=2) as cluster:
         run(cluster, "CREATE TABLE t WITH (copies = 1) AS SELECT 1 AS n")
         cluster.workers[0].pause()
@@ -61,6 +60,24 @@ def test_p42_an_adopted_query_with_no_rows_waits_for_its_client(tmp_path):
             answer = client.do_get(info.endpoints[0].ticket).read_all()
         assert (answer.column_names, answer.num_rows) == (["n"], 0)
         assert run(cluster, adopted) == [("finished",)]
+
+
+def test_p42_an_empty_answer_that_was_not_fetched_outlives_its_coordinator(tmp_path):
+    ended = (
+        "SELECT state FROM system.queries WHERE sql LIKE 'SELECT n%' AND finished_at IS NOT NULL"
+    )
+    with small_cluster(tmp_path, workers=1, coordinators=2) as cluster:
+        run(cluster, "CREATE TABLE t WITH (copies = 1) AS SELECT 1 AS n")
+        with flight.bare(cluster) as client:
+            info = client.get_flight_info(flight.query("SELECT n FROM t WHERE n % 2 = 0"))
+            with pytest.raises(TimeoutError):
+                wait_until(lambda: run(cluster, ended), "a false end", 2)
+            cluster.coordinator.kill()
+        cluster.addresses = cluster.coordinators[1].doors
+        with flight.bare(cluster) as client:
+            answer = client.do_get(info.endpoints[0].ticket).read_all()
+        assert (answer.column_names, answer.num_rows) == (["n"], 0)
+        assert run(cluster, ended) == [("finished",)]
 
 
 def test_p19_a_flight_query_finishes_only_once_its_rows_are_fetched(tmp_path):

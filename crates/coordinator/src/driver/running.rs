@@ -51,6 +51,11 @@ pub struct Receipts {
 type PageEnds = Arc<Mutex<BTreeSet<u64>>>;
 
 impl Receipts {
+    /// Whether another coordinator can take its query over.
+    pub fn is_lasting(&self) -> bool {
+        self.owned.lasting
+    }
+
     /// If the query can be taken over: where the page ends that has the row after the first `rows`.
     pub fn page_end(&self, rows: u64) -> Option<u64> {
         self.page_ends.lock().range(rows + 1..).next().copied()

@@ -14,7 +14,7 @@ use std::time::Duration;
 use arrow::datatypes::SchemaRef;
 use arrow_flight::FlightData;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use pivotwell_dialect::holds_plain_numeric;
 use pivotwell_protocol::{Error, Identity, Owner, Result, SqlState};
@@ -56,6 +56,8 @@ pub struct Delivery {
     pub interrupt: Interrupt,
     /// Cancelled once there is something to read: a page, the end or an error.
     pub begun: CancellationToken,
+    /// Cancelled once it has had a reader.
+    claimed: CancellationToken,
     owner: Owner,
     /// Whoever has it now, a reader or the timer, lets go when this is cancelled.
     turn: Mutex<CancellationToken>,
@@ -96,6 +98,7 @@ impl Results {
             schema,
             interrupt,
             begun: CancellationToken::new(),
+            claimed: CancellationToken::new(),
             owner: owner.into(),
             turn: Mutex::default(),
             backlog: Backlog::new(coming, rows).into(),
@@ -128,6 +131,7 @@ impl Results {
         confirmations: Option<Confirmations>,
     ) -> BoxStream<'static, Result<FlightData>> {
         let (results, turn) = (self.clone(), delivery.take_turn());
+        delivery.claimed.cancel();
         let (out, mut messages) = mpsc::channel(1);
         let (verdict, outcome) = tokio::sync::oneshot::channel();
         tokio::spawn(async move {
@@ -191,7 +195,7 @@ impl Delivery {
     ) -> impl Future<Output = ()> + use<> {
         let (schema, interrupt) = (self.schema.clone(), self.interrupt.clone());
         let (begun, receipts) = (self.begun.clone(), self.receipts.clone());
-        let rows = *self.confirmed.borrow();
+        let (rows, claimed) = (*self.confirmed.borrow(), self.claimed.clone());
         async move {
             let moving = async {
                 let slice_after = |rows| receipts.as_ref().and_then(|it| it.page_end(rows));
@@ -215,6 +219,11 @@ impl Delivery {
                 // There is room for as many pages as ever once the reader has taken the last.
                 let all_taken = async { Ok(pages.reserve_many(pages.max_capacity()).await) };
                 interrupt.guard(meter.unless_hoarding(all_taken)).await?.map_err(|_| unread())?;
+                // Of a query that has ended, another coordinator could not even give the columns.
+                if receipts.as_ref().is_some_and(Receipts::is_lasting) {
+                    begun.cancel();
+                    interrupt.guard(claimed.cancelled().map(Ok)).await?;
+                }
                 Ok(())
             };
             let stopping = async {

@@ -81,7 +81,11 @@ pub async fn adopt(engine: Arc<Engine>, from: Tenure, user: String) {
     let _nothing_is_confirmed = running.receipts();
     let working = async {
         while running.next().await.transpose()?.is_some() {}
-        Ok(())
+        // No row is left to wait for the client, but it has yet to hear of the end.
+        tokio::select! {
+            cancelled = record.owned.until_cancelled(std::future::pending::<Result<()>>()) => cancelled,
+            () = engine.driver.tenures.until_taken(record.owned.tenure) => Err(Error::taken_over()),
+        }
     };
     let waiting = async {
         let mut patience = Some(TIME_TO_RETURN);
