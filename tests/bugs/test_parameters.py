@@ -253,8 +253,13 @@ def test_k57_an_array_of_several_dimensions_is_that_of_its_constant(both, case):
     for values, form in [(texts, 0), (binaries, 1)]:
         for types in (None, oids):
             bound = (sql, values, types, [form] * len(values))
-            ours, expected = (rows_of(it.pgconn.exec_params(*bound)) for it in both)
+            ours, expected = (rows_of(it.pgconn.exec_params(*bound, form)) for it in both)
             assert ours == expected, bound
+
+
+def test_k57_lists_that_differ_in_length_have_no_binary_form(both):
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        both[0].execute("SELECT [[1], [2, 3], []]", binary=True)
 
 
 def test_k57_an_array_of_two_dimensions_is_stored(both):

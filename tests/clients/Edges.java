@@ -28,6 +28,7 @@ public class Edges {
         {"float8[]", new double[] {0.1, Double.NaN}},
         {"varchar[]", new String[] {"", null, "NULL", "a, \"b\\"}},
         {"bytea[]", new byte[][] {{}, {92}}},
+        {"int4[][]", new int[][] {{1, 2}, {3, 4}}},
     };
 
     public static void main(String[] arguments) throws Exception {

@@ -3,7 +3,9 @@
 //! A column's type and format are looked at once a batch, to choose the function that writes its
 //! values. Writing cannot fail, so the output only ever holds whole messages.
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringViewArray};
+use std::ops::Range;
+
+use arrow::array::{Array, ArrayRef, AsArray, LargeListArray, RecordBatch, StringViewArray};
 use arrow::datatypes::*;
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
@@ -340,30 +342,14 @@ fn record(array: &ArrayRef) -> Result<Writer> {
 }
 
 fn list(array: &ArrayRef, element: &DataType, format: Format) -> Result<Writer> {
-    let nested = list_element(element).is_some();
-    if nested && format == Format::Binary {
-        let message = "a list of lists cannot be sent in binary format";
-        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-            .with_hint("Ask for text format, or flatten the list."));
+    if format == Format::Binary {
+        return binary_array(array);
     }
+    let nested = list_element(element).is_some();
     let lists = cast(array, &DataType::new_large_list(element.clone(), true))?;
     let offsets = lists.as_list::<i64>().offsets().clone();
     let elements = Column::new(lists.as_list::<i64>().values(), format)?;
     let positions = move |row: usize| offsets[row] as usize..offsets[row + 1] as usize;
-    if format == Format::Binary {
-        let oid = postgres_type(element).oid();
-        return Ok(Box::new(move |row, out| {
-            let positions = positions(row);
-            out.put_i32((!positions.is_empty()).into());
-            out.put_i32(positions.clone().any(|position| elements.is_null(position)).into());
-            out.put_u32(oid);
-            if !positions.is_empty() {
-                out.put_i32(positions.len() as i32);
-                out.put_i32(1);
-            }
-            positions.for_each(|position| elements.write_field(position, out));
-        }));
-    }
     Ok(Box::new(move |row, out| {
         out.push(b'{');
         for (index, position) in positions(row).enumerate() {
@@ -382,6 +368,53 @@ fn list(array: &ArrayRef, element: &DataType, format: Format) -> Result<Writer> 
         }
         out.push(b'}');
     }))
+}
+
+fn binary_array(array: &ArrayRef) -> Result<Writer> {
+    let (mut dimensions, mut items) = (Vec::new(), array.clone());
+    while let Some(element) = list_element(items.data_type()) {
+        let lists = cast(&items, &DataType::new_large_list(element.clone(), true))?;
+        items = lists.as_list::<i64>().values().clone();
+        dimensions.push(lists.as_list::<i64>().clone());
+    }
+    let is_ragged = |row| array.is_valid(row) && items_of(&dimensions, row, |_| {}).is_none();
+    if dimensions.len() > 1 && (0..array.len()).any(is_ragged) {
+        let message =
+            "lists that are NULL or differ in length cannot be sent as an array in binary format";
+        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+            .with_hint("Ask for text format, or flatten the list."));
+    }
+    let (oid, items) =
+        (postgres_type(items.data_type()).oid(), Column::new(&items, Format::Binary)?);
+    Ok(Box::new(move |row, out| {
+        let positions = items_of(&dimensions, row, |_| {}).unwrap_or_default();
+        out.put_i32(if positions.is_empty() { 0 } else { dimensions.len() as i32 });
+        out.put_i32(positions.clone().any(|position| items.is_null(position)).into());
+        out.put_u32(oid);
+        if !positions.is_empty() {
+            items_of(&dimensions, row, |length| {
+                out.put_i32(length as i32);
+                out.put_i32(1);
+            });
+        }
+        positions.for_each(|position| items.write_field(position, out));
+    }))
+}
+
+/// Where the items of a row are, after showing its length in each dimension. `None` unless it has one.
+fn items_of(
+    dimensions: &[LargeListArray],
+    row: usize,
+    mut show: impl FnMut(i64),
+) -> Option<Range<usize>> {
+    dimensions.iter().try_fold(row..row + 1, |within, lists| {
+        let length = within.clone().next().map_or(0, |first| lists.value_length(first));
+        show(length);
+        let is_even =
+            within.clone().all(|it| lists.is_valid(it) && lists.value_length(it) == length);
+        is_even
+            .then(|| lists.offsets()[within.start] as usize..lists.offsets()[within.end] as usize)
+    })
 }
 
 fn cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
