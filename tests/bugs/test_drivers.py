@@ -312,3 +312,11 @@ def test_k57_a_list_of_lists_can_be_bound_over_flight(cluster):
     with over_flight(cluster) as connection:
         for lists in ([[1, 2], [3, None]], [[1], [], None, [2, 3]]):
             assert ask(connection, "SELECT $1", pa.array([lists])) == [(lists,)]
+
+
+@pytest.mark.parametrize("rows", ["", "FROM t"])
+def test_k61_json_inside_another_value_reaches_the_client_as_text(cluster, db, rows):
+    sql = f"SELECT ARRAY['[1]'::jsonb, NULL], named_struct('a', '[2]'::json) {rows}"
+    assert db.execute(sql).fetchall() == [([[1], None], "{a: [2]}")]
+    with over_flight(cluster) as connection:
+        assert ask(connection, sql) == [(["[1]", None], {"a": "[2]"})]

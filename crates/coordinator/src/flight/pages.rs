@@ -15,7 +15,7 @@ use arrow_flight::utils::flight_data_to_arrow_batch;
 use arrow_flight::{FlightData, IpcMessage, SchemaAsIpc};
 use bytes::Bytes;
 use pivotwell_dialect::{raise, to_error};
-use pivotwell_operators::batch::{batch_of, change_deeply, is_json};
+use pivotwell_operators::batch::{batch_of, cast_strictly, change_deeply, is_json};
 use pivotwell_operators::exchange::retyped;
 use pivotwell_operators::numerics::{as_decimals, is_plain_numeric};
 use pivotwell_protocol::{Error, Result, SqlState};
@@ -62,11 +62,8 @@ pub fn client_schema(schema: &Schema, numeric: ArrowNumeric) -> SchemaRef {
 
 fn plain(data_type: &DataType, numeric: ArrowNumeric) -> DataType {
     use DataType::*;
-    // Arrow's cast cannot unwrap JSON that is inside another value.
-    let inner = |it: &FieldRef| match it.data_type() {
-        own if is_json(own) => it.clone(),
-        own => Arc::new((**it).clone().with_data_type(plain(own, numeric))),
-    };
+    let inner =
+        |it: &FieldRef| Arc::new((**it).clone().with_data_type(plain(it.data_type(), numeric)));
     match data_type {
         Utf8View => Utf8,
         _ if is_json(data_type) => Utf8,
@@ -95,7 +92,7 @@ pub async fn paginate(
         let mut pages = Vec::new();
         let batches = batches
             .iter()
-            .map(|(slice, batch)| Ok((*slice, with_decimals(batch, &numeric.data_type())?)));
+            .map(|(slice, batch)| Ok((*slice, unwrapped(batch, &numeric.data_type())?)));
         for batch in
             gather(&batches.collect::<Result<Vec<_>>>()?, &schema).map_err(Error::internal)?
         {
@@ -112,11 +109,12 @@ pub async fn paginate(
     Ok(pages.into_iter().map(|page| Page { _held: Some(held.clone()), ..page }).collect())
 }
 
-/// With each plain `numeric` as this type.
-fn with_decimals(batch: &RecordBatch, to: &DataType) -> Result<RecordBatch> {
-    let change = |part: ArrayRef| match is_plain_numeric(part.data_type()) && to.is_decimal() {
-        true => as_decimals(&part, to).map_err(raise),
-        false => Ok(part),
+/// With each plain `numeric` as this type, and JSON as its text.
+fn unwrapped(batch: &RecordBatch, to: &DataType) -> Result<RecordBatch> {
+    let change = |part: ArrayRef| match part.data_type() {
+        own if is_plain_numeric(own) && to.is_decimal() => as_decimals(&part, to).map_err(raise),
+        own if is_json(own) => Ok(cast_strictly(&part, &DataType::Utf8)?),
+        _ => Ok(part),
     };
     let columns = batch.columns().iter().map(|column| {
         let values = change_deeply(column, &change).map_err(to_error)?;

@@ -17,6 +17,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use pivotwell_dialect::holds_plain_numeric;
+use pivotwell_operators::batch::is_json;
 use pivotwell_protocol::{Error, Identity, Owner, Result, SqlState};
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
@@ -90,7 +91,9 @@ impl Results {
         let (pages, coming) = mpsc::channel(1);
         let schema = client_schema(answer.schema(), numeric);
         // A plain `numeric` is converted with its page, where its error is the client's.
-        if !answer.schema().fields().iter().any(|it| holds_plain_numeric(it.data_type())) {
+        // So is JSON, which Arrow's cast cannot unwrap inside another value.
+        let is_cast = |own| !holds_plain_numeric(own) && !is_json(own);
+        if answer.schema().flattened_fields().iter().all(|it| is_cast(it.data_type())) {
             answer.prefer(&schema).await;
         }
         let delivery = Arc::new(Delivery {

@@ -14,7 +14,7 @@ use pgwire::api::Type;
 use pgwire::messages::data::MESSAGE_TYPE_BYTE_DATA_ROW;
 use pivotwell_calendar::{Interval, Zone, print};
 use pivotwell_dialect::{Kind, to_error};
-use pivotwell_operators::batch::{cast_strictly, change_deeply};
+use pivotwell_operators::batch::{cast_strictly, change_deeply, is_json};
 use pivotwell_operators::numerics::{self, is_plain_numeric};
 use pivotwell_protocol::{Error, Result, SqlState};
 
@@ -209,7 +209,9 @@ fn strings(array: &ArrayRef) -> Result<StringViewArray> {
     if array.data_type().is_string() {
         return Ok(cast(array, &DataType::Utf8View)?.as_string_view().clone());
     }
-    let array = &change_deeply(array, &|part| match is_plain_numeric(part.data_type()) {
+    let array = &change_deeply(array, &|part| match is_plain_numeric(part.data_type())
+        || is_json(part.data_type())
+    {
         true => pivotwell_dialect::print(&part),
         false => Ok(part),
     })
