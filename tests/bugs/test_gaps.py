@@ -109,8 +109,8 @@ def external(connection, name: str) -> None:
     )
 
 
-def iceberg_table(connection, catalog, name: str, rows: pa.Table):
-    table = catalog.tables.create_table(f"freight.{name}", rows.schema)
+def iceberg_table(connection, catalog, name: str, rows: pa.Table, **options):
+    table = catalog.tables.create_table(f"freight.{name}", rows.schema, **options)
     table.append(rows)
     connection.execute(
         f"CREATE EXTERNAL TABLE {name} STORED AS ICEBERG LOCATION '{catalog.url}' "
@@ -312,11 +312,11 @@ def test_g20_a_short_manifest_list_is_refused_without_its_parent(catalog, root, 
     assert count_unless_refused(root, name) in (20, None)
 
 
-def keep_first_manifest(table) -> None:
+def keep_first_manifest(table, count: int = 1) -> None:
     last = table.current_snapshot()
-    first_block, output = last.manifests(table.io)[:1], table.io.new_output(last.manifest_list)
+    first_block, output = last.manifests(table.io)[:count], table.io.new_output(last.manifest_list)
     ids = (last.snapshot_id, last.parent_snapshot_id, last.sequence_number)
-    with manifest.write_manifest_list(2, output, *ids, "null") as writer:
+    with manifest.write_manifest_list(table.format_version, output, *ids, "null") as writer:
         writer.add_manifests(first_block)
 
 
@@ -333,6 +333,25 @@ def test_g20_a_short_manifest_list_is_refused_after_any_commit(catalog, root, na
         iceberg.add_delete_file(table, pa.table({"file_path": [file], "pos": [0]}))
     assert count_unless_refused(root, name) == (20 if commit == "expiry" else 19)
     keep_first_manifest(table)
+    table.transaction().set_properties(owner="ada").commit_transaction()
+    with pytest.raises(psycopg.errors.DataCorrupted, match="cut short"):
+        root.execute(f"SELECT count(id) FROM {name}")
+
+
+@pytest.mark.parametrize("kept", [0, 1])
+@pytest.mark.parametrize(("version", "commit"), [(1, "append"), (1, "delete"), (2, "delete file")])
+def test_g23_a_list_is_held_to_its_counts_in_any_version(catalog, root, name, version, commit, kept):
+    ten, properties = pa.table({"id": range(10)}), {"format-version": str(version)}
+    table = iceberg_table(root, catalog, name, ten, properties=properties)
+    if commit == "delete file":
+        file = next(iter(table.scan().plan_files())).file.file_path
+        iceberg.add_delete_file(table, pa.table({"file_path": [file], "pos": [0]}))
+    else:
+        table.append(pa.table({"id": range(10, 20)}))
+    if commit == "delete":
+        table.delete("id = 3")
+    assert count_unless_refused(root, name) == len(table.scan().to_arrow())
+    keep_first_manifest(table, kept)
     table.transaction().set_properties(owner="ada").commit_transaction()
     with pytest.raises(psycopg.errors.DataCorrupted, match="cut short"):
         root.execute(f"SELECT count(id) FROM {name}")

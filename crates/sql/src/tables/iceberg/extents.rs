@@ -79,18 +79,23 @@ pub async fn check_list(
     let total = said(&["total-data-files", "total-delete-files"]);
     let is_short = Some(files) < total;
     let own = || list.entries().iter().filter(|it| it.added_snapshot_id == snapshot.snapshot_id());
+    let removed = said(&["deleted-data-files", "removed-delete-files"]);
     // Other commits may drop whole manifests, and count them nowhere.
     let keeps_files = summary.operation == Operation::Append
-        || (total.is_none() && own().any(|it| it.content == ManifestContentType::Deletes));
+        || (total.is_none() && own().any(|it| it.content == ManifestContentType::Deletes))
+        || (total.is_none() && removed.is_none() && list.entries().is_empty());
     if Some(files) == total || !(is_short || keeps_files) {
         return Ok(());
     }
     let is_cut = match files_before(snapshot, metadata, table).await? {
         Some(before) => {
-            let added = said(&["added-data-files", "added-delete-files"]).unwrap_or(0);
-            let listed = own().filter_map(|it| it.deleted_files_count).map(u64::from).sum();
-            let removed = said(&["deleted-data-files", "removed-delete-files"]).unwrap_or(0);
-            files.saturating_add(removed.max(listed)) < before.saturating_add(added)
+            let listed = |count: fn(&ManifestFile) -> Option<u32>| {
+                own().filter_map(count).map(u64::from).sum::<u64>()
+            };
+            let added = said(&["added-data-files", "added-delete-files"]);
+            let added = added.unwrap_or_else(|| listed(|it| it.added_files_count));
+            let removed = removed.unwrap_or(0).max(listed(|it| it.deleted_files_count));
+            files.saturating_add(removed) < before.saturating_add(added)
         }
         None => {
             let total =

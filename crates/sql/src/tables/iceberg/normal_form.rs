@@ -8,6 +8,7 @@
 //! - It matches deletes to data by comparing partition values, where an `int` never equals a `long`.
 //! - It gives Avro types of one size one name, which Avro refuses to see twice.
 //! - It holds old partitionings to the rules for new ones, which dropped fields and columns break.
+//! - In a manifest list of version 1 it finds the counts of files only under their old names.
 //!
 //! So it is shown one schema for all of time. That has every column that can bear on planning, dropped
 //! or not, named after its id and in its widest type. Partition fields are named after their ids too.
@@ -108,16 +109,8 @@ impl NormalForm {
 
     /// `None` for an Avro file that is no manifest.
     pub fn manifest(&self, file: &[u8], bounds: Bounds) -> Outcome<Option<Bytes>> {
-        let layout = apache_avro::Schema::map(apache_avro::Schema::Bytes);
-        let mut records = file.strip_prefix(AVRO_MAGIC).ok_or("it is not an Avro file")?;
-        let Avro::Map(mut header) = apache_avro::from_avro_datum(&layout, &mut records, None)?
-        else {
-            return Err("it has no header".into());
-        };
-        // Avro's reader takes some truncated files for shorter ones.
-        if !records.get(..AVRO_SYNC_BYTES).is_some_and(|marker| records.ends_with(marker)) {
-            return Err("it is cut short".into());
-        } else if !header.contains_key("partition-spec") {
+        let (mut header, records) = split(file)?;
+        if !header.contains_key("partition-spec") {
             return Ok(None);
         }
         let written: Schema = serde_json::from_value(entry(&header, "schema")?)?;
@@ -140,8 +133,7 @@ impl NormalForm {
         {
             header.insert(key.into(), Avro::Bytes(serde_json::to_vec(&value)?));
         }
-        let header = apache_avro::to_avro_datum(&layout, Avro::Map(header))?;
-        Ok(Some([AVRO_MAGIC, &header, records].concat().into()))
+        joined(header, records).map(Some)
     }
 
     /// How the values of a partition `field` are to be read, from a manifest `written` in this schema.
@@ -157,6 +149,39 @@ impl NormalForm {
             Some(other) => other.clone(),
         })
     }
+}
+
+/// With its counts of files under the names that the crate knows in every version.
+pub fn manifest_list(file: &[u8]) -> Outcome<Bytes> {
+    let (mut header, records) = split(file)?;
+    let mut avro = entry(&header, "avro.schema")?;
+    for kind in ["added", "existing", "deleted"] {
+        if let Some(field) = field_of(&mut avro, &format!("{kind}_files_count")) {
+            field["name"] = format!("{kind}_data_files_count").into();
+        }
+    }
+    header.insert("avro.schema".into(), Avro::Bytes(serde_json::to_vec(&avro)?));
+    joined(header, records)
+}
+
+/// An Avro file's header, and all that follows it.
+fn split(file: &[u8]) -> Outcome<(HashMap<String, Avro>, &[u8])> {
+    let layout = apache_avro::Schema::map(apache_avro::Schema::Bytes);
+    let mut records = file.strip_prefix(AVRO_MAGIC).ok_or("it is not an Avro file")?;
+    let Avro::Map(header) = apache_avro::from_avro_datum(&layout, &mut records, None)? else {
+        return Err("it has no header".into());
+    };
+    // Avro's reader takes some truncated files for shorter ones.
+    match records.get(..AVRO_SYNC_BYTES).is_some_and(|marker| records.ends_with(marker)) {
+        true => Ok((header, records)),
+        false => Err("it is cut short".into()),
+    }
+}
+
+fn joined(header: HashMap<String, Avro>, records: &[u8]) -> Outcome<Bytes> {
+    let layout = apache_avro::Schema::map(apache_avro::Schema::Bytes);
+    let header = apache_avro::to_avro_datum(&layout, Avro::Map(header))?;
+    Ok([AVRO_MAGIC, &header, records].concat().into())
 }
 
 /// The metadata in a catalog's answer that the crate would not take, if that is what `cause` is about.

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::extents::Extents;
 use super::memory::Reserve;
-use super::normal_form::{Bounds, NormalForm, Outcome};
+use super::normal_form::{Bounds, NormalForm, Outcome, manifest_list};
 use crate::tables::access::Places;
 
 const LARGEST_FILE: pivotwell_protocol::Bytes = pivotwell_protocol::Bytes::mib(256);
@@ -55,7 +55,7 @@ pub fn own_error(link: &(dyn std::error::Error + 'static)) -> Option<pivotwell_p
 fn restate(form: &NormalForm, file: Bytes) -> Outcome<(Bytes, Option<Manifest>)> {
     let Some(restated) = form.manifest(&file, Bounds::Kept)? else {
         apache_avro::Reader::new(&file[..])?.collect::<apache_avro::AvroResult<Vec<_>>>()?;
-        return Ok((file, None));
+        return Ok((manifest_list(&file)?, None));
     };
     let manifest = Manifest::parse_avro(&restated)?;
     let restated = match manifest.entries().iter().any(|it| has_absurd_bounds(it.data_file())) {
