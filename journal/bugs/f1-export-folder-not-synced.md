@@ -10,3 +10,6 @@ before `_SUCCESS` is written.
 **Test.** `test_f1_…` in `tests/bugs/`.
 
 **Cost.** A sync for each folder on the way.
+
+**Second try.** Under `strace`, an empty export to two new folders and one of a single file synced every folder on their way,
+and the part before `_SUCCESS`.

@@ -10,3 +10,6 @@ have a text too, so those tables are no longer refused.
 **Test.** `test_f11_…` in `tests/bugs/`.
 
 **Cost.** The values travel with each file of a partitioned table.
+
+**Second try.** NULL, empty and `'NULL'` as values were right, also under filters, after the column had been widened or
+renamed and the partitioning changed.

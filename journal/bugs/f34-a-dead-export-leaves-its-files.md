@@ -17,3 +17,6 @@ name is longer.
 
 **Still refused**, with `58P02` and a hint: what another cluster or an earlier version left, and an export that stopped among
 its moves while its coordinator has not been seen to start again within ten minutes.
+
+**Second try.** 48 exports to a disk and a bucket were ended before they published, by a kill of the coordinator or of the
+session. No reader saw a row, and the next export to the folder left only its own files.

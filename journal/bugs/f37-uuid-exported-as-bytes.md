@@ -9,3 +9,5 @@
 **Test.** `test_f37_…` in `tests/bugs/test_files.py`. `tests/fuzz/exports.py` found the first.
 
 **Cost.** Format: the logical type `UUID`.
+
+**Second try.** DuckDB read UUIDs inside an array, a struct and a map that workers had written.

@@ -11,3 +11,6 @@ Unsigned integers go through a decimal.
 **Test.** `test_f38_…` in `tests/bugs/test_files.py`.
 
 **Cost.** A new table infers `boolean` for a column of `t` and `f`.
+
+**Second try.** Exports of 23 columns of all usual types were read in place with inferred types, also with another delimiter
+and NULL. The only change seen was a plain `numeric`'s last zero.

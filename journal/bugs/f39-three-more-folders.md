@@ -13,3 +13,6 @@ without a type counts as lacking.
 **Test.** `test_f39_…` in `tests/bugs/test_files.py`.
 
 **Cost.** True values such as `a` and `a.old` need `%2E` for that dot.
+
+**Second try.** Copies in `.tmp`, `~`, `.BAK`, and an outer `.old` were refused, and Hive's and Spark's staging folders were
+passed over. `k=1 copy`, `k=1.bak.bak` and `K=1.bak` beside `k=1` count as other values of `k`, as any other text would.

@@ -9,3 +9,6 @@
 **Test.** `test_g14_…` in `tests/bugs/`.
 
 **Cost.** None.
+
+**Second try.** Three files, each with a new column and a new field, arrived between listings. A query, a `UNION` and both
+kinds of `COPY … TO` had them all. See also g22.

@@ -16,3 +16,6 @@ totals say. A store's outage is no longer taken for an expired parent.
 and only its last snapshot is left. The next commit clears it, since that has a parent. The false totals of f9 are too low.
 
 **What nothing can find.** With no totals and no parent, the cut list and its snapshot are, byte for byte, those of a smaller table.
+
+**Second try.** Lists were cut to each of their beginnings after random commits. That found
+[g23](g23-cut-manifest-lists-of-version-1.md).

@@ -15,3 +15,6 @@ key counts twice.
 **Cost.** One more request for each listing, at a store that leaves `IsTruncated` out.
 
 **Tried before.** Requiring `IsTruncated`, which bars such stores.
+
+**Second try.** 87 queries, loads and exports ran on pages of one to three keys, with their marks taken out in three ways,
+and with errors and other documents under status 200. All were exact.

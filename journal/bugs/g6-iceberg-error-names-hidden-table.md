@@ -11,3 +11,6 @@ is shown if they have one. Otherwise it is concealed.
 **Tests.** `test_g6_…` in `tests/bugs/test_gaps.py`.
 
 **Cost.** Such a failing statement pins its open tables twice.
+
+**Second try.** A refused token, a renamed column, a lost manifest list and a dropped table were met through two views, by
+`EXPLAIN`, `COPY`, `PREPARE`, a cursor and `Describe`. No error and no row of the history named anything.

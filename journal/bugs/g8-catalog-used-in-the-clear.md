@@ -11,3 +11,6 @@ read.
 **Tests.** `test_g8_…` in `tests/bugs/test_gaps.py`, and `g8_…` in `catalog/src/database/address.rs`.
 
 **Cost.** A coordinator that has these variables set, and a server without TLS, no longer connects.
+
+**Second try.** Of 13 more options and variables, `%73slmode=require` was not known by its encoded name, and the connection
+was in the clear. Names are now decoded. `PGREQUIREAUTH` and `PGSSLNEGOTIATION`, of later versions of `psql`, are not read.

@@ -14,3 +14,5 @@ parsed hosts, ports and database. A URL that is unclear is refused in words that
 
 **Second try.** Seven more URLs, with the password in an option, a broken host, port or option, showed none of it, nor did `--help`.
 One of another scheme was taken for a file: [s35](s35-a-url-taken-for-a-file.md). An error about a path still names the path.
+Ten odd passwords in three places of a URL were in no error. What does not begin as a URL is taken for the
+path of a file, and the command's error shows that path.

@@ -11,3 +11,5 @@
 **Cost.** None of its own.
 
 **Second try.** Parameters of 1e-40 to 1e45, as text and in binary, in some forty places of a statement, had PostgreSQL's values. So had `round($1, $2)` and `trunc($1, $2)` with and without stated types, with NULLs, and over Flight SQL.
+Six numbers of up to 2,000 decimals, as text and in binary, were stored in seven types and compared as in
+PostgreSQL.

@@ -9,3 +9,5 @@
 **Tests.** `test_k44_…` in `tests/bugs/test_admitted.py`.
 
 **Cost.** The news that coordinators exchange has one more field.
+
+**Second try.** An error of syntax, one on a worker, and `ROLLBACK TO` after an error gave PostgreSQL's states.

@@ -18,3 +18,6 @@ types, and the other cases have rules of their own.
 
 The new plain `numeric` (q31) then lost the type of the first parameter of `round($1, $2)`, which had been read off a cast.
 `test_parameters_agree_with_postgres` found that, and `round` and `trunc` now ask for a `numeric` themselves.
+
+**Second try.** Some 200 statements as applications write them were bound with no types, beside PostgreSQL. That found k58
+and more of k56, and the fuzzer found k60.

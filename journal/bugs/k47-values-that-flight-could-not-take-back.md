@@ -11,3 +11,7 @@ was Python's empty list.
 **Tests.** `test_k47_…` in `tests/bugs/test_drivers.py`.
 
 **Cost.** None.
+
+**Second try.** The extreme values of every type, alone and in arrays, were read over Flight SQL and bound again to find
+their rows. That found [k61](k61-json-inside-another-value.md). A NULL that is typed as text is not compared with `jsonb`, as
+in PostgreSQL.

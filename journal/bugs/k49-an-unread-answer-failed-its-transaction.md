@@ -11,3 +11,6 @@ a transaction alone.
 **Tests.** `test_k49_…` in `tests/bugs/test_drivers.py`.
 
 **Cost.** None.
+
+**Second try.** An answer was left open, closed, cancelled, replaced by another and left beside four more. Each transaction
+went on and committed.

@@ -12,3 +12,5 @@ may have such a cast.
 **Tests.** `test_k54_…` and `test_k46_…` in `tests/bugs/test_parameters.py`.
 
 **Cost.** None.
+
+**Second try.** 20 methods of SQLAlchemy's inspector, and pandas' `to_sql` and `read_sql_table`, worked through asyncpg.

@@ -10,3 +10,6 @@
 **Tests.** `test_k55_…` in `tests/bugs/test_drivers.py`.
 
 **Cost.** To go on reading an earlier `FETCH` after a later one has run is an error, where PostgreSQL has kept its rows.
+
+**Second try.** Ten `FETCH`es and `MOVE`s in a row, of which asyncpg read one row each, gave PostgreSQL's rows, also with
+counts of 0 and past the end.
