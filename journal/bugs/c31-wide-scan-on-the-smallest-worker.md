@@ -12,3 +12,7 @@ then reads their batches side by side (`scan/staged.rs`). So it needs the pages 
 **Tests.** `test_c31_…` in `tests/bugs/test_budgets.py` and in `test_stability.py`.
 
 **Cost.** Such a row group is written to disk and read again, and a filter spares none of its decoding.
+
+**Second try.** Files of 60 long texts, with lists, structs, a dictionary, missing columns and partitions, were read on 192
+MiB from a disk, a bucket, a stored copy and an Iceberg table with deletes. Under six filters, one of them a join's, 13
+answers were DuckDB's, and a sample had the rows that it has alone. The three that were tried before the fix ended in 53200.

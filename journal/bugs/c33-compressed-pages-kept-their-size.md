@@ -10,3 +10,6 @@ leaves those of the second version in buffers of their uncompressed size. So nea
 **Test.** `test_c33_…` in `tests/bugs/test_budgets.py`.
 
 **Cost.** One more copy of what a stored file holds.
+
+**Second try.** Long repeated texts, bytes, arrays and structs were stored, and exported by workers and by the coordinator,
+on 192 MiB. None failed.
