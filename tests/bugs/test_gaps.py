@@ -575,8 +575,8 @@ def back_up(url: str, folder: Path, **environment: str) -> subprocess.CompletedP
 
 @pytest.mark.parametrize(
     ("options", "environment"),
-    [("?sslrootcert=system", {}), ("", {"PGSSLMODE": "verify-full"})],
-    ids=["sslrootcert=system", "PGSSLMODE"],
+    [("?sslrootcert=system", {}), ("", {"PGSSLMODE": "verify-full"}), ("?%73slmode=require", {})],
+    ids=["sslrootcert=system", "PGSSLMODE", "encoded"],
 )
 def test_g8_a_catalog_that_must_be_verified_is_not_used_in_the_clear(
     postgres, tmp_path, options, environment

@@ -19,10 +19,9 @@ pub fn read(
     let (login, place, options) = split(url)?;
     let (mut kept, mut wishes) = (Vec::new(), Wishes::default());
     for option in options.split('&').filter(|option| !option.is_empty()) {
-        let decoded = |value| Some(percent_decode_str(value).decode_utf8_lossy().into_owned());
-        match option.split_once('=') {
-            Some(("sslmode", mode)) => wishes.mode = decoded(mode),
-            Some(("sslrootcert", path)) => wishes.roots = decoded(path),
+        match percent_decode_str(option).decode_utf8_lossy().split_once('=') {
+            Some(("sslmode", mode)) => wishes.mode = Some(mode.into()),
+            Some(("sslrootcert", path)) => wishes.roots = Some(path.into()),
             _ => kept.push(option),
         }
     }
