@@ -18,3 +18,7 @@ pays nothing.
 
 **Tried before.** Opening every footer if a scan has all of its table's columns. Every scan has them all when its files are
 listed, so `EXPLAIN SELECT count(*)` made 5,231 requests where it may make 100.
+
+**Second try.** `COPY`, `PREPARE`, cursors, `USING` and `ANALYZE` had the column. But its name was taken for an outer query's
+column, or in `GROUP BY` for an alias. So such a bare name, if the table lacks it, now has the footers read too.
+`CREATE VIEW` reads no file, and its `*` stands for the columns that the table has by then, however few files are new.

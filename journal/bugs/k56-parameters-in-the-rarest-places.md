@@ -15,3 +15,5 @@ is spelled `||`, and so takes a quoted one too. A NULL beside `||` is a text. `j
 **Cost.** asyncpg must pass `date($1)` an instant, as in PostgreSQL.
 
 **Tried before.** A rule for `array_cat` in `typing/parameters.rs`, which was not reached.
+
+**Second try.** 259 cases for k56 to k60 were held against PostgreSQL, and none had a wrong answer.

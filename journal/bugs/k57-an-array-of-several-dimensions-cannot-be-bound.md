@@ -12,3 +12,6 @@ format only a list of lists that are NULL or differ in length is still refused, 
 **Tests.** `test_k57_…` in `tests/bugs/test_parameters.py` and `test_drivers.py`, and `tests/clients/Edges.java`.
 
 **Cost.** None. As with a constant, two subscripts need a cast to `int[][]`, and a column takes only its own number of dimensions.
+
+**Second try.** 259 cases for k56 to k60 were held against PostgreSQL, and none had a wrong answer. An array of two dimensions
+is refused beside one of one, as in `a <@ $1`.

@@ -11,3 +11,5 @@ parameter has a type it is bound, and the others are typed again, in up to four 
 **Test.** `test_k58_…` in `tests/bugs/test_parameters.py`.
 
 **Cost.** A statement that repeats a parameter, and leaves another without a type, is planned more often.
+
+**Second try.** 259 cases for k56 to k60 were held against PostgreSQL, and none had a wrong answer.

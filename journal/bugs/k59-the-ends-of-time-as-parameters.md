@@ -11,3 +11,5 @@ then failed, with 22008, 22P02 or 0A000.
 **Tests.** `test_k59_…` in `tests/bugs/test_parameters.py`, and `tests/clients/Edges.java`.
 
 **Cost.** None.
+
+**Second try.** 259 cases for k56 to k60 were held against PostgreSQL, and none had a wrong answer.

@@ -1167,6 +1167,8 @@ def test_g22_a_column_of_one_old_file_among_very_many_is_found(db, tmp_path):
         ("SELECT city FROM t WHERE id = 2", "Oslo"),
         ("SELECT s FROM t WHERE id = 2", "{a: 1, b: 7}"),
         ("SELECT count(*) FROM t NATURAL JOIN (VALUES (2, 'Rome')) v (id, city)", "0"),
+        ("SELECT (SELECT max(city) FROM t) FROM (VALUES ('Rome')) v (city)", "Oslo"),
+        ("SELECT min(id), 7 AS city FROM t GROUP BY city ORDER BY 1 DESC", "2"),
         ("CREATE TABLE s AS SELECT t.* FROM t; SELECT max(city) FROM s", "Oslo"),
     ],
 )

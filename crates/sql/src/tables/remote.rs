@@ -267,8 +267,11 @@ impl RemoteTables {
         tables.extend(table.map(|table| (name.clone(), table)));
         let table = tables.get(&name).ok_or_else(|| Error::internal("a table was not sent"))?;
         let for_program = for_program.and_then(|it| it.decode().map_err(to_error));
-        let columns =
-            if wanted.can_grow(&table.definition.schema) { Columns::All } else { Columns::Known };
+        let columns = if wanted.can_grow(&name, &table.definition.schema) {
+            Columns::All
+        } else {
+            Columns::Known
+        };
         let files = RemoteFiles {
             tables: self.clone(),
             number,

@@ -1,13 +1,13 @@
 //! Whether a statement's answer would show a column, or a field, that its table has yet to gain.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use arrow::datatypes::{DataType, Schema};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
     Expr, JoinConstraint, JoinOperator, Select, SelectFlavor, SelectItem, TableAlias, TableFactor,
-    TableWithJoins, Visit, Visitor,
+    TableWithJoins, Visit, Visitor, visit_expressions, visit_relations,
 };
 use pivotwell_dialect::folded;
 
@@ -17,6 +17,11 @@ pub(super) struct Wanted {
     /// There is a `*`, or something else that takes columns without their names.
     is_all: bool,
     names: HashSet<String>,
+    /// By table, the bare names that would mean its column if it had one, and else mean something
+    /// further out: those in a subquery that reads it, and those of `GROUP BY`.
+    contested: HashMap<String, HashSet<String>>,
+    /// How many expressions and `LATERAL`s enclose what is being visited.
+    depth: usize,
 }
 
 impl Wanted {
@@ -30,9 +35,35 @@ impl Wanted {
         wanted
     }
 
-    pub fn can_grow(&self, columns: &Schema) -> bool {
+    pub fn can_grow(&self, table: &str, columns: &Schema) -> bool {
+        let mut contested = self.contested.get(table).into_iter().flatten();
         let mut named = columns.fields().iter().filter(|it| self.names.contains(it.name()));
-        self.is_all || named.any(|column| can_grow(column.data_type()))
+        self.is_all
+            || named.any(|column| can_grow(column.data_type()))
+            || contested.any(|name| columns.fields().find(name).is_none())
+    }
+
+    fn note_contested(&mut self, select: &Select) {
+        let mut names = HashSet::new();
+        let note = |expr: &Expr| {
+            if let Expr::Identifier(name) = expr {
+                names.insert(folded(name));
+            }
+            ControlFlow::<()>::Continue(())
+        };
+        let _ = match self.depth {
+            0 => visit_expressions(&select.group_by, note),
+            _ => visit_expressions(select, note),
+        };
+        if names.is_empty() {
+            return;
+        }
+        let _ = visit_relations(&select.from, |table| {
+            if let Some(table) = table.0.last().and_then(|it| it.as_ident()) {
+                self.contested.entry(folded(table)).or_default().extend(names.iter().cloned());
+            }
+            ControlFlow::<()>::Continue(())
+        });
     }
 }
 
@@ -64,6 +95,7 @@ impl Visitor for Wanted {
     type Break = ();
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        self.note_contested(select);
         let is_star = |item: &SelectItem| {
             matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..))
         };
@@ -75,6 +107,7 @@ impl Visitor for Wanted {
     }
 
     fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<()> {
+        self.depth += usize::from(matches!(table, TableFactor::Derived { lateral: true, .. }));
         let renames = |alias: &Option<TableAlias>| alias.iter().any(|it| !it.columns.is_empty());
         break_if(match table {
             TableFactor::Table { alias, args: None, .. } => renames(alias),
@@ -85,7 +118,18 @@ impl Visitor for Wanted {
         })
     }
 
+    fn post_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<()> {
+        self.depth -= usize::from(matches!(table, TableFactor::Derived { lateral: true, .. }));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        self.depth += 1;
         match expr {
             Expr::Identifier(name) => self.names.extend([folded(name)]),
             Expr::CompoundIdentifier(path) => self.names.extend(path.iter().map(folded)),
