@@ -146,7 +146,9 @@ def _try(
         connection.execute(_create(file))
         is_same = _answers(connection, file.stem, sound) == expected
     except psycopg.Error as error:
-        names_it = error.sqlstate in _EXPECTED_STATES and file.name in str(error)
+        # With no bounds and no checksum, such a time is one that fastparquet may have written.
+        is_timedelta = not is_covered and "has a time outside the day" in str(error)
+        names_it = (error.sqlstate in _EXPECTED_STATES or is_timedelta) and file.name in str(error)
         if not is_covered and error.sqlstate in ("42703", "42883"):
             return "other columns", None
         return f"error {error.sqlstate}", None if names_it else f"{error.sqlstate} {error}"
