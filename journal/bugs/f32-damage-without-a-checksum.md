@@ -22,3 +22,5 @@ Format: the 20 bytes, which pyarrow and DuckDB pass over.
 
 **Second try.** No valid file was refused of eight with NaN, -0, the highest unsigned numbers, very long strings, far
 times and a dictionary with unused entries, written by pyarrow in seven ways and by DuckDB.
+One bit at a time was flipped at 500 places in two of our own exports, of the coordinator and of a worker. 499 were errors, and one
+changed no row.

@@ -340,7 +340,9 @@ def test_g20_a_short_manifest_list_is_refused_after_any_commit(catalog, root, na
 
 @pytest.mark.parametrize("kept", [0, 1])
 @pytest.mark.parametrize(("version", "commit"), [(1, "append"), (1, "delete"), (2, "delete file")])
-def test_g23_a_list_is_held_to_its_counts_in_any_version(catalog, root, name, version, commit, kept):
+def test_g23_a_list_is_held_to_its_counts_in_any_version(
+    catalog, root, name, version, commit, kept
+):
     ten, properties = pa.table({"id": range(10)}), {"format-version": str(version)}
     table = iceberg_table(root, catalog, name, ten, properties=properties)
     if commit == "delete file":
