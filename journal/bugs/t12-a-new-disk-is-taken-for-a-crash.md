@@ -13,3 +13,6 @@ So that it hides no crash, the trace in a worker's environment now counts for ea
 **Test.** `test_t12_…` in `tests/bugs/test_suite.py`. That of t5 is unchanged.
 
 **Cost.** None.
+
+**Review.** Another reader found it as strict, with one gap: a worker that logs that reason and is killed before it is ready again earns an
+excuse with no restart counted, which could hide one crash in that run.
