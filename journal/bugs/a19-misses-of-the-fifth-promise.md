@@ -20,3 +20,6 @@ The promise compares a query under false statistics with the same query under tr
 
 **Nor are TPC-H 17 and 20.** Their figures compare a run with `sampling` and `file_statistics` off to one with both on. With both off on
 both sides, at scale 10, tables that were said to be 1,000 times too small or too large cost 0.84 to 1.18 times the processor time.
+
+**Review of the replaced test.** It has the same bound, five lies for one, and the comparison that promise A9 words. It is looser in that it no longer
+compares with `adaptive = off`, which is the part that failed. That loss is unchanged, and stays among the README's limits.
