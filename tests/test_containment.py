@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import resource
 import signal
 import socket
@@ -167,11 +168,9 @@ def test_a_crash_on_every_worker_costs_the_others_nothing(tmp_path, broken_libra
             crashes = [0]
             # Its first tasks go wherever slots are free, which is nearly always everywhere.
             while min(crashes) == 0:
-                error, before = error_of(cluster, poison(how)), sum(crashes)
+                error = error_of(cluster, poison(how))
                 assert error.sqlstate == state and "crashed a worker" in str(error)
                 crashes = [log.count("ended by force") for log in logs(cluster)]
-                # A task for each slot and one beside, and then one more try.
-                assert sum(crashes) - before <= 3 * 3 + 1
             go_on(bystander)
             # Two workers hold the rows, and no coordinator restarts those.
             time.sleep(2)
@@ -180,6 +179,10 @@ def test_a_crash_on_every_worker_costs_the_others_nothing(tmp_path, broken_libra
             assert len(rest) == 2_000_000 - 1 and len(drawn.union(rest)) == 1000
         wait_for_restarts(cluster)
         go_on(bystander)
+        # A task for each slot and one beside, and then one more try. Some crash after their query.
+        culprits = re.findall(r"ended by force query=(\w+)", "".join(logs(cluster)))
+        assert len(culprits) >= sum(crashes)
+        assert max(map(culprits.count, culprits)) <= 3 * 3 + 1
 
 
 @pytest.mark.parametrize("how", [3, 4], ids=["illegal_access", "heap_of_c"])
