@@ -168,6 +168,20 @@ def test_the_fifth_promise_holds_while_a_worker_fails(tmp_path, fault):
             assert ratio <= misestimates.PROMISE, name
 
 
+@known_issue("with a worker paused, a query of under a second can miss the fifth promise", False)
+@pytest.mark.long
+def test_a24_short_queries_keep_the_fifth_promise_through_a_pause(tmp_path):
+    """It counts time, so it needs an idle machine."""
+    data, queries = datasets.dataset("tpcds", 3), datasets.queries("tpcds")
+    with (
+        Cluster(tmp_path, [data.folder], workers=6, slots=1) as cluster,
+        Database(cluster, data) as database,
+    ):
+        for name in ["18", "30", "40"]:
+            ratio = misestimates.worst_ratio(database, queries[name], "pause", 5, random.Random(1))
+            assert ratio <= misestimates.PROMISE, name
+
+
 def test_k44_the_activity_shows_a_failed_transaction(tmp_path):
     state = "SELECT state FROM pg_stat_activity WHERE usename = 'bob'"
     with small_cluster(tmp_path) as cluster, contextlib.closing(cluster.connect(user="bob")) as bob:
