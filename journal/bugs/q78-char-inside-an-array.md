@@ -6,7 +6,10 @@ with `ARRAY[c]`, `ROW(c)` and `mode()`, and an item that was taken out again com
 **Cause.** The width is a mark on a column's field, and an item has none.
 
 **Fix.** Items get their spaces as they go in, and the array has the mark of a `bpchar`. Typing already trims such a value wherever
-it is compared, and now does so item by item. Subscripts and `unnest` hand the mark on. A row's fields are padded too.
+it is compared, and now does so item by item. Subscripts and `unnest` hand the mark on. A row holds its fields without their
+spaces, and has a mark that lists their widths, by which it is printed.
+
+**Tried.** To pad a row's fields as they go in. Then rows of two widths were no longer equal.
 
 **Test.** `test_q78_…` in `tests/bugs/test_sql.py`.
 

@@ -844,6 +844,8 @@ CODES = "(SELECT array_agg(c ORDER BY c) AS x FROM codes) z"
 @cases(
     array="SELECT array_agg(c ORDER BY c), array_agg(DISTINCT c ORDER BY c DESC) FROM codes",
     row="SELECT ROW(c, v)::text, ROW(c) IS NULL FROM codes ORDER BY c",
+    rows="""SELECT r::text, r = ROW('a'::char(2), 1), (array_agg(r) OVER (ORDER BY r))::text
+        FROM (SELECT ROW(c, 1) AS r FROM codes) z ORDER BY r""",
     written="SELECT ARRAY[c, 'x ', NULL], ARRAY(SELECT c FROM codes ORDER BY 1) FROM codes",
     printed=f"SELECT x::text, array_to_string(x, '|'), concat(x), x::text[] FROM {CODES}",
     taken_out=f"SELECT x[1], x[1] || '|', x[2:], y, y = 'a' FROM {CODES}, unnest(x) y ORDER BY y",

@@ -71,7 +71,8 @@ pub use self::numeric::{
 };
 pub use self::order::{KEYED, OF_KEYED, ORDER_KEY, is_equal_by_key, is_ordered_by_key};
 pub use self::padded::{
-    TO_CHARACTER, TO_VARYING, TRIM_ITEMS, WITH_SPACES, is_varying, padded, padded_width, varying,
+    FIELDS_WITH_SPACES, TO_CHARACTER, TO_VARYING, TRIM_ITEMS, WITH_SPACES, WITH_WIDTHS,
+    field_widths, is_varying, padded, padded_width, varying,
 };
 pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
 pub use self::printing::{PRINT, is_printed, is_row, print};
@@ -101,7 +102,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         .chain(strings::ALL)
         .chain([&COALESCE, &UNTYPED, &TO_CHARACTER]);
     let all = all.chain([&PROVISIONAL, &LISTS, &WITH_SPACES, &TRIM_ITEMS, &TO_VARYING]);
-    let all = all.chain([&RANGE_KEY, &NUMERIC_SERIES]);
+    let all = all.chain([&WITH_WIDTHS, &FIELDS_WITH_SPACES, &RANGE_KEY, &NUMERIC_SERIES]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())
         .chain(clock::all())
@@ -354,6 +355,9 @@ impl ScalarUDFImpl for Definition {
         };
         let field = kind.into_iter().fold(field, |field, kind| kind.mark(field));
         let width = match call.scalar_arguments {
+            [_, Some(widths)] if self.name == WITH_WIDTHS.name() => {
+                return Ok(Arc::new(padded::with_field_widths(field, widths.to_string())));
+            }
             [_, Some(width)] if self.name == TO_CHARACTER.name() => width.to_string().parse().ok(),
             _ => None,
         };

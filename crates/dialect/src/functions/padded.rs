@@ -3,12 +3,13 @@
 //!
 //! It is 0 where the values differ in theirs, as in PostgreSQL's `bpchar`. Such values keep their own
 //! spaces, and typing trims them wherever they are compared or taken for text. The items of an array
-//! of `char(n)` are always held in that way, and the array's field has the 0.
+//! of `char(n)` are always held in that way, and the array's field has the 0. A row holds its fields without
+//! their spaces. Its own field, or that of an array of rows, lists their widths.
 
 use std::borrow::Cow;
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{ArrayRef, AsArray, ListArray, StringViewArray};
+use datafusion::arrow::array::{ArrayRef, AsArray, ListArray, StringViewArray, StructArray};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, Field, Int64Type};
 use datafusion::common::Result;
@@ -19,6 +20,7 @@ use super::{Function, as_given, define};
 use crate::local_time::innermost;
 
 const WIDTH: &str = "pivotwell.padded_width";
+const FIELD_WIDTHS: &str = "pivotwell.field_widths";
 const VARYING: &str = "pivotwell.varying";
 
 /// `__character(text, n)` is the cast, also of each item of an array.
@@ -80,13 +82,52 @@ pub static TO_VARYING: Function = LazyLock::new(|| {
 
 /// `__with_spaces(text, n)` is a `char(n)` as it is shown.
 pub static WITH_SPACES: Function = LazyLock::new(|| {
-    define("__with_spaces", texts_and_width, same_texts, |args, _| {
-        each_text(args, |text, width| {
-            let missing = (width as usize).saturating_sub(text.chars().count());
-            (text.to_owned() + &" ".repeat(missing)).into()
-        })
-    })
+    define("__with_spaces", texts_and_width, same_texts, |args, _| each_text(args, with_spaces))
 });
+
+/// `__with_widths(rows, '4,0')` is `rows`, whose first field is a `char(4)`.
+pub static WITH_WIDTHS: Function = LazyLock::new(|| {
+    define("__with_widths", as_given, |types| Ok(types[0].clone()), |args, _| Ok(args[0].clone()))
+});
+
+/// `__fields_with_spaces(rows, '4,0')` is such rows as they are shown.
+pub static FIELDS_WITH_SPACES: Function = LazyLock::new(|| {
+    define(
+        "__fields_with_spaces",
+        as_given,
+        |types| Ok(types[0].clone()),
+        |args, _| {
+            let widths = args[1].as_string_view().iter().next().flatten().unwrap_or_default();
+            pad_fields(&args[0], widths)
+        },
+    )
+});
+
+fn pad_fields(rows: &ArrayRef, widths: &str) -> Result<ArrayRef> {
+    if item_type(rows.data_type()).is_some() {
+        let (item, offsets, items, nulls) = as_list(rows)?.into_parts();
+        return Ok(Arc::new(ListArray::try_new(
+            item,
+            offsets,
+            pad_fields(&items, widths)?,
+            nulls,
+        )?));
+    }
+    let (fields, mut columns, nulls) = rows.as_struct().clone().into_parts();
+    for (column, width) in columns.iter_mut().zip(widths.split(',')) {
+        if let Ok(width @ 1..) = width.parse()
+            && column.data_type().is_string()
+        {
+            *column = map_texts(column, &|text| with_spaces(text, width))?;
+        }
+    }
+    Ok(Arc::new(StructArray::try_new(fields, columns, nulls)?))
+}
+
+fn with_spaces(text: &str, width: i64) -> Cow<'_, str> {
+    let missing = (width as usize).saturating_sub(text.chars().count());
+    (text.to_owned() + &" ".repeat(missing)).into()
+}
 
 fn first(text: &str, characters: i64) -> &str {
     text.char_indices().nth(characters as usize).map_or(text, |(at, _)| &text[..at])
@@ -98,6 +139,14 @@ pub fn padded(field: Field, width: u32) -> Field {
 
 pub fn padded_width(field: &Field) -> Option<u32> {
     field.metadata().get(WIDTH)?.parse().ok()
+}
+
+pub fn with_field_widths(field: Field, widths: String) -> Field {
+    field.with_metadata([(FIELD_WIDTHS.to_owned(), widths)].into())
+}
+
+pub fn field_widths(field: &Field) -> Option<&String> {
+    field.metadata().get(FIELD_WIDTHS).filter(|_| super::is_row(innermost(field.data_type())))
 }
 
 /// A `varchar`. It differs from `text` only beside a `char(n)`, where its last spaces do not count.

@@ -39,13 +39,11 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::Cast(node) => {
             let from = node.expr.get_type(schema)?;
             let to = node.field.data_type();
-            let value = match text::holds_text(&from) {
-                // These go by the text that a client would be sent.
-                true if to.is_binary() || to.is_string() && !from.is_string() => {
-                    text::with_padding(*node.expr, schema)?
-                }
-                true => text::without_padding(*node.expr, schema)?,
-                false => *node.expr,
+            let is_printed = if from.is_string() { to.is_binary() } else { to.is_string() };
+            let value = match *node.expr {
+                value if is_printed => text::with_padding(value, schema)?,
+                value if text::holds_text(&from) => text::without_padding(value, schema)?,
+                value => value,
             };
             return written_cast(value, &from, to);
         }

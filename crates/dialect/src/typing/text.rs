@@ -8,6 +8,7 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
     Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit, when,
 };
+use itertools::Itertools;
 use pivotwell_protocol::SqlState;
 
 use super::expr::{binary, coerce, convert};
@@ -15,9 +16,9 @@ use super::implicit::{Meeting, is_quoted};
 use super::keys::Finish;
 use crate::algebra::{columns, named, project};
 use crate::functions::{
-    BYTE_LENGTH, BYTES, CONCATENATION, LIKE_PATTERN, NAMED_CAST, OVERLAY, PRINT, RESPELL_REGEX,
-    TEXT, TO_CHARACTER, TRIM_ITEMS, WITH_SPACES, failure, is_bytea, is_varying, item_type,
-    padded_width,
+    BYTE_LENGTH, BYTES, CONCATENATION, FIELDS_WITH_SPACES, LIKE_PATTERN, NAMED_CAST, OVERLAY,
+    PRINT, RESPELL_REGEX, TEXT, TO_CHARACTER, TRIM_ITEMS, WITH_SPACES, WITH_WIDTHS, failure,
+    field_widths, is_bytea, is_varying, item_type, padded_width,
 };
 use crate::local_time::innermost;
 
@@ -126,18 +127,43 @@ pub fn with_characters(
         common = common.or(carry_spaces(call, schema)?);
     }
     let node = node.map_children(|operand| Ok(Transformed::yes(trimmed(operand, schema))))?.data;
-    let node = typed(node)?;
+    let widths = widths_of_result(&node, schema)?;
+    let node = widths.into_iter().fold(typed(node)?, with_widths);
     common.into_iter().try_fold(node, |node, width| as_character(node, width, schema))
 }
 
-/// A `char(n)` takes its spaces into an array or a row, and out of an array again. Returns the width of
+/// Those of the fields of a row, or of an array's rows, if any is a `char(n)`.
+fn widths_of_fields(value: &Expr, schema: &DFSchema) -> Option<String> {
+    let may_have =
+        matches!(value, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarFunction(_));
+    field_widths(&may_have.then(|| value.to_field(schema).ok())??.1).cloned()
+}
+
+fn with_widths(rows: Expr, widths: String) -> Expr {
+    WITH_WIDTHS.call(vec![rows, text(&widths)])
+}
+
+fn widths_of_result(node: &Expr, schema: &DFSchema) -> Result<Option<String>> {
+    let Expr::ScalarFunction(call) = node else { return Ok(None) };
+    let of = |operand| widths_of_fields(operand, schema);
+    Ok(match call.name() {
+        "struct" => {
+            let fixed = |field| Ok(width(field, schema)?.filter(|it| *it < TRIMMED).unwrap_or(0));
+            let widths = call.args.iter().map(fixed).collect::<Result<Vec<_>>>()?;
+            widths.iter().any(|it| *it > 0).then(|| widths.iter().join(","))
+        }
+        "make_array" | "coalesce" => call.args.iter().map(of).all_equal_value().ok().flatten(),
+        "array_item" | "array_part" => of(&call.args[0]),
+        _ => None,
+    })
+}
+
+/// A `char(n)` takes its spaces into an array, and out of it again. Returns the width of
 /// the call's result.
 fn carry_spaces(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<u32>> {
     let name = call.func.name();
     let carried = match name {
-        "make_array" | "struct" | "array_append" | "array_concat" | "array_prepend" => {
-            call.args.len()
-        }
+        "make_array" | "array_append" | "array_concat" | "array_prepend" => call.args.len(),
         _ if call.func == *CONCATENATION => call.args.len(),
         "array_item" | "array_element" | "array_part" | "trim_array" | "__items" => 1,
         "sort_list" | "array_compact" | "most_frequent" | "array_text" | "print" => 1,
@@ -153,7 +179,7 @@ fn carry_spaces(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<u
     let mut typed =
         call.args.iter_mut().take(carried).filter(|it| !is_quoted(it) && !is_null(it)).peekable();
     let is_padded = match typed.peek() {
-        Some(first) => name == "struct" || width(first, schema)?.is_some(),
+        Some(first) => width(first, schema)?.is_some(),
         None => false,
     };
     for operand in typed.filter(|_| is_padded) {
@@ -161,7 +187,7 @@ fn carry_spaces(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<u
             *operand = NAMED_CAST.call(vec![with_padding(std::mem::take(operand), schema)?]);
         }
     }
-    Ok((is_padded && !matches!(name, "struct" | "array_text" | "print")).then_some(0))
+    Ok((is_padded && !matches!(name, "array_text" | "print")).then_some(0))
 }
 
 /// The items of the arrays of `char(n)` that a node unnests are of that type too.
@@ -223,7 +249,7 @@ pub fn with_spaces(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// The same for some columns, by their positions.
 pub fn with_own_spaces(plan: LogicalPlan, is_meant: impl Fn(usize) -> bool) -> Result<LogicalPlan> {
     let schema = plan.schema().clone();
-    if schema.fields().iter().all(|field| padded_width(field).is_none()) {
+    if schema.fields().iter().all(|it| padded_width(it).is_none() && field_widths(it).is_none()) {
         return Ok(plan);
     }
     let shown = |(at, it): (usize, Column)| match is_meant(at) {
@@ -235,6 +261,9 @@ pub fn with_own_spaces(plan: LogicalPlan, is_meant: impl Fn(usize) -> bool) -> R
 
 /// A `char(n)` with its spaces, as patterns and printing see it.
 pub fn with_padding(value: Expr, schema: &DFSchema) -> Result<Expr> {
+    if let Some(widths) = widths_of_fields(&value, schema) {
+        return Ok(FIELDS_WITH_SPACES.call(vec![value, text(&widths)]));
+    }
     match (width(&value, schema)?, value) {
         (Some(TRIMMED), Expr::ScalarFunction(mut call)) => Ok(call.args.swap_remove(0)),
         (Some(width @ 1..TRIMMED), value) => {
@@ -262,6 +291,9 @@ pub fn collect_characters(
     is_distinct: bool,
     schema: &DFSchema,
 ) -> Result<Option<Finish>> {
+    if let Some(widths) = widths_of_fields(value, schema) {
+        return Ok(Some(Box::new(|list| with_widths(list, widths))));
+    }
     let mark = |list| TO_CHARACTER.call(vec![list, lit(0_i64)]);
     Ok(match width(value, schema)? {
         Some(_) if !holds_text(&value.get_type(schema)?) => None,
