@@ -859,7 +859,7 @@ CODES = "(SELECT array_agg(c ORDER BY c) AS x FROM codes) z"
         UNION ALL SELECT NULL UNION ALL SELECT ARRAY[c::char(2)] FROM codes) z""",
     stored=f"""CREATE TABLE q78 AS SELECT x FROM {CODES}; INSERT INTO q78 VALUES ('{{"c "}}');
         INSERT INTO q78 SELECT x || 'd'::char(2) FROM q78;
-        SELECT x, 'c' = ANY (x) FROM q78 ORDER BY x""",
+        SELECT x, 'c' = ANY (x) FROM q78 EXCEPT SELECT ARRAY['c'::char(1)], true ORDER BY x""",
 )
 def test_q78_a_char_keeps_its_spaces_inside_an_array_or_a_row(agree, sql):
     agree(sql)

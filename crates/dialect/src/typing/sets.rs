@@ -236,7 +236,9 @@ pub fn conform(plan: LogicalPlan, types: &[DataType]) -> Result<LogicalPlan> {
     let conformed = |(column, wanted): (Column, &DataType)| {
         let value = Expr::Column(column.clone());
         let from = value.get_type(schema)?;
-        Ok(named(convert(value, &from, wanted), &column))
+        let is_padded = from != *wanted && has_own_spaces(&value, schema);
+        let value = convert(value, &from, wanted);
+        Ok(named(if is_padded { as_padded(value, schema)? } else { value }, &column))
     };
     project(plan, schema.columns().into_iter().zip(types).map(conformed).collect::<Result<_>>()?)
 }
