@@ -8,3 +8,6 @@ these precisions are 0A000.
 **Test.** `test_q100_…` in `tests/test_plain_numerics.py`.
 
 **Cost.** A table's layout has one more kind of rounding, which earlier versions cannot read. `information_schema` shows such a column without its precision.
+
+**Second try.** Casts, overflow, a negative scale, stored columns and their copies had PostgreSQL's values. A cast to `dec` was
+called `dec` for `numeric`, which is mended.

@@ -12,3 +12,5 @@ no common type for decimals that need over 76 digits together.
 **Test.** `test_q102_…` in `tests/test_plain_numerics.py`.
 
 **Cost.** None.
+
+**Second try.** `VALUES` of an average and a `bigint`, and `greatest` and `coalesce` with a `numeric(76, 0)`, held.

@@ -15,3 +15,6 @@ can fail is computed twice for the rows that pass, and no row group is skipped b
 **Second try.** A subquery with a sort or an `unnest` still failed on rows that nobody asked for. The error now passes both,
 as in x21. The kinds of [x24](x24-some-expressions-of-a-view-meet-hidden-rows.md) are computed for all rows, as in PostgreSQL
 where it does not run the subquery for each outer row.
+
+**Another try.** Twelve correlated subqueries with a sort, a limit, `DISTINCT ON` or `unnest` over a failing row raised the error
+exactly where PostgreSQL does.

@@ -12,3 +12,6 @@ Of equal values PostgreSQL keeps the scale of whichever its sort puts first, and
 **Test.** `test_q87_…` in `tests/test_plain_numerics.py`.
 
 **Cost.** An external column of `decimal(38, 20)` is as slow as a plain `numeric`, and no scan skips by it, unless it is declared.
+
+**Second try.** `sum` and `avg` with `DISTINCT` held as text, under `FILTER` and `ROLLUP`, over no rows and beside a `numeric(38,
+20)`.

@@ -11,3 +11,5 @@ written, before typing chooses the common type.
 **Tests.** `test_q88_…` in `tests/bugs/test_admitted.py` and `tests/test_plain_numerics.py`.
 
 **Cost.** None.
+
+**Second try.** Appending, prepending, finding, removing and replacing in a stored `numeric[]` had PostgreSQL's values and zeros.

@@ -11,3 +11,5 @@ numbers of two types rounded too, and so did the items of an array. Neither does
 **Test.** `test_q89_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** None.
+
+**Second try.** `INTERSECT` of one scale, `EXCEPT ALL` with an integer, and either inside a subquery or a `UNION` held.

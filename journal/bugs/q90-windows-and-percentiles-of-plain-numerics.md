@@ -12,3 +12,5 @@ big integers. A function that takes lists of doubles gets plain `numeric`s as su
 **Test.** `test_q90_…` in `tests/bugs/test_statements.py` and `tests/test_plain_numerics.py`.
 
 **Cost.** Such a frame reads its keys from text. A row's place in any frame of ours takes 32 bytes for 16, one batch at a time.
+
+**Second try.** Offsets of 1e-30, 1e30, 0 and the greatest `bigint` held over keys from 1e-30 to 1e30, in both directions.

@@ -10,3 +10,5 @@ comparison, typing returned a cast around it. A volatile first operand was never
 **Test.** `test_q97_…` in `tests/test_plain_numerics.py`.
 
 **Cost.** None.
+
+**Second try.** A constant, an integer, a `numeric(38, 20)`, a quoted constant and an array as the other operand held.

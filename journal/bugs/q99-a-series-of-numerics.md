@@ -9,3 +9,5 @@
 **Test.** `test_q99_…` in `tests/test_plain_numerics.py`.
 
 **Cost.** None.
+
+**Second try.** Steps that are negative or 0, empty series, NULL, bounds of 1e30, columns, a subquery and `WITH ORDINALITY` held.

@@ -143,7 +143,7 @@ fn weak_name(expr: &Expr) -> Option<String> {
         "bigint" => "int8",
         "real" => "float4",
         "float" | "double" | "double precision" => "float8",
-        "decimal" => "numeric",
+        "decimal" | "dec" => "numeric",
         "boolean" => "bool",
         "char" | "character" => "bpchar",
         "\"char\"" => "char",
