@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, both_refuse, cases, ours, outcome, referee, servers
 
 __all__ = ["agree", "both_refuse", "ours", "referee", "servers"]
@@ -474,3 +475,13 @@ def test_q75_a_constant_in_a_row_before_a_subquery_keeps_its_zone(agree):
     agree("""SET TIME ZONE 'Asia/Tokyo'; CREATE VIEW q75r AS
             SELECT (1, '2025-01-01') IN (SELECT 1, timestamptz '2025-01-01 00:00+09');
         SET TIME ZONE 'UTC'; SELECT * FROM q75r""")
+
+
+@known_issue("a char(n) lacks its padding in a row that CASE picks, and in max of arrays")
+@cases(
+    stored="""CREATE TABLE q112 (x text); INSERT INTO q112
+        SELECT CASE WHEN c = 'a' THEN ROW(c) END FROM codes; SELECT max(x) FROM q112""",
+    greatest="SELECT max(ARRAY[c]) FROM codes",
+)
+def test_q112_a_char_keeps_its_spaces_through_every_call(agree, sql):
+    agree(sql)
