@@ -131,7 +131,7 @@ pub enum Selection {
     Keys { from: Option<SortBoundary>, to: Option<SortBoundary> },
 }
 
-/// A sort key in Arrow's row format, in which byte order is sort order.
+/// A sort key, or the start of one, in Arrow's row format, in which byte order is sort order.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SortBoundary(pub Vec<u8>);
 

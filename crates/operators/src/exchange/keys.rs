@@ -12,6 +12,10 @@ use pivotwell_protocol::SortBoundary;
 type Result<T> = std::result::Result<T, ArrowError>;
 
 const MAX_SAMPLES: usize = 64;
+/// A sample is only the start of a long key. Any bytes divide the keys as well as a key does.
+const SAMPLE_BYTES: usize = 1 << 10;
+/// The samples of all runs are not reserved, so neighbours are merged when there are so many.
+const MOST_HELD_SAMPLES: usize = 64 * MAX_SAMPLES;
 
 #[derive(Debug)]
 pub(super) struct KeyOrder {
@@ -53,7 +57,7 @@ impl KeyOrder {
         }
         let order: Vec<u32> = order.into_iter().map(|(_, row)| row).collect();
         for rows in order.chunks(order.len().div_ceil(MAX_SAMPLES).max(1)) {
-            samples.0.push((SortBoundary(key(rows[rows.len() / 2]).to_vec()), rows.len()));
+            samples.push(key(rows[rows.len() / 2]), rows.len());
         }
         Ok(order)
     }
@@ -86,6 +90,17 @@ fn prefix(key: &[u8]) -> [u32; 3] {
 pub(super) struct Samples(Vec<(SortBoundary, usize)>);
 
 impl Samples {
+    fn push(&mut self, key: &[u8], stands_for: usize) {
+        if self.0.len() == MOST_HELD_SAMPLES {
+            self.0.sort_unstable();
+            let merged = |[first, second]: &[(SortBoundary, usize); 2]| {
+                (if first.1 > second.1 { &first.0 } else { &second.0 }.clone(), first.1 + second.1)
+            };
+            self.0 = self.0.as_chunks().0.iter().map(merged).collect();
+        }
+        self.0.push((SortBoundary(key[..key.len().min(SAMPLE_BYTES)].to_vec()), stands_for));
+    }
+
     /// The keys of evenly spaced rows of the whole output, in order.
     pub fn finish(mut self) -> Vec<SortBoundary> {
         self.0.sort_unstable();
