@@ -11,7 +11,7 @@ mod wide;
 
 use std::borrow::Cow;
 use std::fmt;
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
@@ -280,10 +280,11 @@ impl fmt::Display for Number {
 
 /// 1 if the exponent is negative.
 fn power_of_ten(exponent: i32) -> Cow<'static, BigInt> {
-    static USUAL: LazyLock<[BigInt; 128]> =
-        LazyLock::new(|| std::array::from_fn(|exponent| BigInt::from(10).pow(exponent as u32)));
+    // An attempt that is unwound while it fills this would poison a `LazyLock`.
+    static USUAL: OnceLock<[BigInt; 128]> = OnceLock::new();
+    let all = USUAL.get_or_init(|| std::array::from_fn(|it| BigInt::from(10).pow(it as u32)));
     let exponent = exponent.max(0).unsigned_abs();
-    let usual = USUAL.get(exponent as usize).map(Cow::Borrowed);
+    let usual = all.get(exponent as usize).map(Cow::Borrowed);
     usual.unwrap_or_else(|| Cow::Owned(BigInt::from(10).pow(exponent)))
 }
 
