@@ -1,6 +1,7 @@
 """Queries that must answer on the smallest worker, since no row of theirs is too large for it."""
 
 import contextlib
+import hashlib
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -113,3 +114,28 @@ def test_c34_the_coordinator_computes_a_batch_of_small_rows(small):
     rows = ROWS.format("unnest(range(20000))")
     sql = f"SELECT sum(length(repeat(pad, 20))) FROM ({rows}) t"
     assert outcome(small, sql) == [(20_000 * 640,)]
+
+
+@pytest.mark.parametrize(("rows", "times"), [(3000, 2000), (40, 120_000)])
+def test_c35_rows_are_ordered_by_long_keys(small, rows, times):
+    sql = f"SELECT id FROM many WHERE id <= {rows} ORDER BY repeat(pad, {times})"
+    expected = sorted(range(1, rows + 1), key=lambda n: hashlib.md5(b"%d" % n).hexdigest())
+    assert outcome(small, sql) == [(n,) for n in expected]
+
+
+#: The large values are far apart, and neighbours once they are sorted.
+RARE = """(SELECT i, CASE WHEN i % {every} = 0 THEN 'z' || repeat(md5(i::text), {times})
+    ELSE nullif(md5((i % 50000)::text), md5('7')) END AS s FROM generate_series(1, 100000) g(i)) t"""
+
+
+@pytest.mark.parametrize(("every", "times"), [(500, 20_000), (4000, 120_000)])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT sum(i * n) FROM (SELECT i, row_number() OVER (ORDER BY s DESC, i) n FROM {}) x",
+        "SELECT count(*), sum(n * length(s)) FROM (SELECT s, sum(i) AS n FROM {} GROUP BY s) x",
+    ],
+    ids=["sort", "groups"],
+)
+def test_c36_a_few_large_values_among_many_small(small, roomy, sql, every, times):
+    assert_same(small, roomy, sql.format(RARE.format(every=every, times=times)))

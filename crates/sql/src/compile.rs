@@ -17,6 +17,7 @@ mod sink;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod wide_sort;
 mod window;
 mod write;
 
@@ -63,6 +64,30 @@ pub struct Surroundings {
     pub batch_rows: usize,
     /// The attempt has run out of memory before, so nothing is used that cannot spill.
     pub frugal: bool,
+}
+
+/// The rows in a batch after an allocation has been refused. A function that makes much of each row
+/// may then fit, and is still not called for every one.
+pub const NARROW_BATCH_ROWS: usize = 32;
+
+/// How much speed an attempt gives up to need less memory.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Thrift {
+    None,
+    /// Nothing is used that cannot spill.
+    Frugal,
+    /// Its batches are also tiny, so nothing is used that minds only their count of rows.
+    Utmost,
+}
+
+impl Thrift {
+    fn of(frugal: bool, batch_rows: usize) -> Self {
+        match (frugal, batch_rows) {
+            (false, _) => Self::None,
+            (true, ..=NARROW_BATCH_ROWS) => Self::Utmost,
+            (true, _) => Self::Frugal,
+        }
+    }
 }
 
 /// What the worker has built for a task. Every broadcast table is here. A filter may not be.
@@ -117,7 +142,12 @@ pub fn compile(
             Step::Apply(Operator::PartialAggregate(partial))
                 if steps.next_if(|next| merges(next.1, partial)).is_some() =>
             {
-                aggregate::whole(program, partial, plan, surroundings.frugal)?
+                aggregate::whole(
+                    program,
+                    partial,
+                    plan,
+                    Thrift::of(surroundings.frugal, surroundings.batch_rows),
+                )?
             }
             Step::Apply(operator) => operator::apply(
                 program,

@@ -19,7 +19,7 @@ use pivotwell_protocol::{
     AttemptId, Bytes, Error, ExchangeId, Failure, Finished, Manifest, Piece, SqlState, StageId,
     Task, Wear,
 };
-use pivotwell_sql::compile::{Progress, Surroundings, compile};
+use pivotwell_sql::compile::{NARROW_BATCH_ROWS, Progress, Surroundings, compile};
 use pivotwell_sql::program::Program;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -30,9 +30,6 @@ use crate::memory::{Company, Seat};
 use crate::node::Node;
 use crate::turns::Due;
 
-/// The rows in a batch after an allocation has been refused. A function that makes much of each row
-/// may then fit, and is still not called for every one.
-const NARROW_BATCH_ROWS: usize = 32;
 const MOST_FILES_NAMED: usize = 3;
 
 /// A query's decoded program, and how many rows fit a batch. It is many times the size of the

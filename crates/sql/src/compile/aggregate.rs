@@ -11,7 +11,7 @@ use datafusion::common::{Result, ScalarValue, internal_err, not_impl_err};
 use datafusion::logical_expr::{Volatility, create_udaf};
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 use datafusion::physical_expr::expressions::{cast, lit};
-use datafusion::physical_expr::{LexOrdering, PhysicalExpr};
+use datafusion::physical_expr::{LexOrdering, PhysicalExpr, PhysicalSortExpr};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::placeholder_row::PlaceholderRowExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
@@ -23,7 +23,7 @@ use pivotwell_protocol::{Aggregate, AggregateCall, ColumnId};
 
 use self::portions::in_portions;
 use super::project::ProjectExec;
-use super::{Plan, column, rename, select};
+use super::{Plan, Thrift, column, rename, select, wide_sort};
 use crate::program::{Program, column_id};
 
 type Call = Arc<AggregateFunctionExpr>;
@@ -38,7 +38,13 @@ pub(super) fn partial(
     let schema = input.schema();
     let reduces = states.any(|state| schema.column_with_name(&state.to_string()).is_some());
     let over = |input| match reduces {
-        true => over_states(program, aggregate, AggregateMode::PartialReduce, input, frugal),
+        true => over_states(
+            program,
+            aggregate,
+            AggregateMode::PartialReduce,
+            input,
+            if frugal { Thrift::Frugal } else { Thrift::None },
+        ),
         false => over_rows(program, aggregate, AggregateMode::Partial, input, frugal),
     };
     let mut collected = Vec::new();
@@ -58,10 +64,11 @@ pub(super) fn whole(
     program: &Program,
     aggregate: &Aggregate,
     input: Plan,
-    frugal: bool,
+    thrift: Thrift,
 ) -> Result<Plan> {
-    if frugal && collects(program, aggregate)? {
-        return merge(program, aggregate, partial(program, aggregate, input, frugal)?, frugal);
+    let frugal = thrift >= Thrift::Frugal;
+    if thrift == Thrift::Utmost || frugal && collects(program, aggregate)? {
+        return merge(program, aggregate, partial(program, aggregate, input, frugal)?, thrift);
     }
     let plan = over_rows(program, aggregate, AggregateMode::Single, input, frugal)?;
     rename(program, plan, &with_outputs(aggregate))
@@ -111,12 +118,12 @@ pub(super) fn merge(
     program: &Program,
     aggregate: &Aggregate,
     input: Plan,
-    frugal: bool,
+    thrift: Thrift,
 ) -> Result<Plan> {
     if with_outputs(aggregate).is_empty() {
         return Ok(bare_row());
     }
-    if frugal && collects(program, aggregate)? {
+    if thrift >= Thrift::Frugal && collects(program, aggregate)? {
         let states = select(program, input, &with_states(aggregate))?;
         let output = program.schema(&with_outputs(aggregate))?;
         return sorted::merge(
@@ -126,7 +133,7 @@ pub(super) fn merge(
             output,
         );
     }
-    let plan = over_states(program, aggregate, AggregateMode::Final, input, frugal)?;
+    let plan = over_states(program, aggregate, AggregateMode::Final, input, thrift)?;
     rename(program, plan, &with_outputs(aggregate))
 }
 
@@ -135,8 +142,9 @@ fn over_states(
     aggregate: &Aggregate,
     mode: AggregateMode,
     input: Plan,
-    frugal: bool,
+    thrift: Thrift,
 ) -> Result<Plan> {
+    let frugal = thrift >= Thrift::Frugal;
     // DataFusion finds the states by position.
     let mut input = select(program, input, &with_states(aggregate))?;
     if frugal {
@@ -147,9 +155,16 @@ fn over_states(
         }
         input = ProjectExec::rename(input, Arc::new(Schema::new(fields)))?.into_plan();
     }
-    let groups = match named(aggregate.group(), &input.schema())? {
-        keys if keys.is_empty() => PhysicalGroupBy::default(),
-        keys => PhysicalGroupBy::new_single(keys),
+    let keys = named(aggregate.group(), &input.schema())?;
+    // Over states in order, DataFusion holds only the groups of one batch, and has nothing to spill.
+    let order =
+        LexOrdering::new(keys.iter().map(|key| PhysicalSortExpr::new_default(key.0.clone())));
+    if let Some(order) = order.filter(|_| thrift == Thrift::Utmost) {
+        input = wide_sort::sorted(order, input);
+    }
+    let groups = match keys.is_empty() {
+        true => PhysicalGroupBy::default(),
+        false => PhysicalGroupBy::new_single(keys),
     };
     let (calls, arguments) = bind_calls(program, aggregate)?;
     let filters = vec![None; calls.len()];

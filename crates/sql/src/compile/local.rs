@@ -42,9 +42,9 @@ use pivotwell_operators::exec::Exec;
 use pivotwell_protocol::ColumnId;
 
 use self::unseen::Seen;
-use super::Plan;
 use super::project::ProjectExec;
 use super::window::append_calls;
+use super::{Plan, Thrift};
 use crate::lower::is_fallible;
 use crate::program::enclose;
 
@@ -279,7 +279,11 @@ impl IsolatedExec {
         let mut plan = self.input.clone();
         for (_, calls) in &self.calls.iter().chunk_by(clause) {
             let outputs = (plan.schema().fields().len()..).map(id);
-            plan = append_calls(&outputs.zip(calls).collect_vec(), by_position(plan)?, true)?;
+            plan = append_calls(
+                &outputs.zip(calls).collect_vec(),
+                by_position(plan)?,
+                Thrift::Frugal,
+            )?;
         }
         Ok(ProjectExec::rename(plan, output)?.into_plan())
     }

@@ -20,7 +20,7 @@ use pivotwell_protocol::{ColumnId, Operator, Shortlist, SortKey, UnnestList, Val
 
 use super::project::ProjectExec;
 use super::stream::StreamExec;
-use super::{Plan, aggregate, column, columns_of, position, window};
+use super::{Plan, Thrift, aggregate, column, columns_of, position, wide_sort, window};
 use crate::program::Program;
 
 /// Above this many batches, sorting everything and spilling beats a heap, which cannot spill.
@@ -33,6 +33,7 @@ pub(super) fn apply(
     batch_rows: usize,
     frugal: bool,
 ) -> Result<Plan> {
+    let thrift = Thrift::of(frugal, batch_rows);
     match operator {
         Operator::Filter(predicate) => {
             let filter = FilterExec::try_new(program.scalar(*predicate, &input.schema())?, input)?;
@@ -40,13 +41,13 @@ pub(super) fn apply(
         }
         Operator::Project(columns) => project(program, columns, input),
         Operator::PartialAggregate(spec) => aggregate::partial(program, spec, input, frugal),
-        Operator::FinalAggregate(spec) => aggregate::merge(program, spec, input, frugal),
+        Operator::FinalAggregate(spec) => aggregate::merge(program, spec, input, thrift),
         Operator::Window(spec) => {
             let input = spec.shortlist.iter().try_fold(input, |input, it| shortlist(it, input))?;
-            window::window(program, spec, input, frugal)
+            window::window(program, spec, input, thrift)
         }
         Operator::Shortlist(spec) => shortlist(spec, input),
-        Operator::Sort { keys, fetch } => sort(keys, *fetch, input, batch_rows, frugal),
+        Operator::Sort { keys, fetch } => sort(keys, *fetch, input, batch_rows, thrift),
         Operator::Limit { skip, fetch } => Ok(limit(*skip, *fetch, input)),
         Operator::Unnest { lists, preserve_nulls } => {
             unnest(program, lists, *preserve_nulls, input)
@@ -70,7 +71,7 @@ fn sort(
     fetch: Option<u64>,
     input: Plan,
     batch_rows: usize,
-    frugal: bool,
+    thrift: Thrift,
 ) -> Result<Plan> {
     let schema = input.schema();
     let keys = keys.iter().map(|key| {
@@ -81,15 +82,21 @@ fn sort(
         return Ok(limit(0, fetch, input));
     };
     Ok(match fetch {
-        Some(rows @ 1..) if !frugal && rows <= (LARGEST_TOP_K * batch_rows) as u64 => {
+        Some(rows @ 1..)
+            if thrift == Thrift::None && rows <= (LARGEST_TOP_K * batch_rows) as u64 =>
+        {
             Arc::new(SortExec::new(order, input).with_fetch(Some(rows as usize)))
         }
-        _ => limit(0, fetch, in_order(order, input, frugal)?),
+        _ => limit(0, fetch, in_order(order, input, thrift)?),
     })
 }
 
-pub(super) fn in_order(order: LexOrdering, input: Plan, frugal: bool) -> Result<Plan> {
-    if frugal { Ok(Arc::new(SortExec::new(order, input))) } else { sorted(order, input) }
+pub(super) fn in_order(order: LexOrdering, input: Plan, thrift: Thrift) -> Result<Plan> {
+    match thrift {
+        Thrift::None => sorted(order, input),
+        Thrift::Frugal => Ok(Arc::new(SortExec::new(order, input))),
+        Thrift::Utmost => Ok(wide_sort::sorted(order, input)),
+    }
 }
 
 fn shortlist(list: &Shortlist, input: Plan) -> Result<Plan> {

@@ -39,6 +39,10 @@ impl StreamExec {
         Self { order: EquivalenceProperties::new(schema), ..self }
     }
 
+    pub fn with_order(self, order: EquivalenceProperties) -> Self {
+        Self { order, ..self }
+    }
+
     pub fn with_metrics(self, metrics: ExecutionPlanMetricsSet) -> Self {
         Self { metrics, ..self }
     }

@@ -93,7 +93,7 @@ impl Fixture {
             states.extend(collect(plan, Arc::default()).await.unwrap());
         }
         let whole = self.plan(vec![self.rows.slice(0, rows)], &[]);
-        let whole = aggregate::whole(&self.program, &aggregate, whole, false).unwrap();
+        let whole = aggregate::whole(&self.program, &aggregate, whole, Thrift::None).unwrap();
         let merged = self.plan(states, &[Operator::FinalAggregate(aggregate)]);
         let merged = lines(merged).await.into_iter().sorted().collect_vec();
         assert_eq!(merged, lines(whole).await.into_iter().sorted().collect_vec());

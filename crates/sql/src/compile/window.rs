@@ -41,7 +41,7 @@ pub(super) use self::tape::Tape;
 use super::operator::in_order;
 use super::project::ProjectExec;
 use super::stream::StreamExec;
-use super::{Plan, columns_of, rename};
+use super::{Plan, Thrift, columns_of, rename};
 use crate::program::{Program, bind, bind_window};
 
 /// DataFusion makes a partition's results one by one, as scalars.
@@ -53,16 +53,20 @@ pub(super) fn window(
     program: &Program,
     window: &Window,
     input: Plan,
-    frugal: bool,
+    thrift: Thrift,
 ) -> Result<Plan> {
     let mut columns = columns_of(&input.schema())?;
     columns.extend(window.calls.iter().map(|call| call.0));
     let calls = window.calls.iter().map(|&(output, call)| Ok((output, program.expr(call)?)));
-    rename(program, append_calls(&calls.collect::<Result<Vec<_>>>()?, input, frugal)?, &columns)
+    rename(program, append_calls(&calls.collect::<Result<Vec<_>>>()?, input, thrift)?, &columns)
 }
 
 /// The input's columns, and one more for each of `calls`, which must share their partitions.
-pub(super) fn append_calls(calls: &[(ColumnId, &Expr)], input: Plan, frugal: bool) -> Result<Plan> {
+pub(super) fn append_calls(
+    calls: &[(ColumnId, &Expr)],
+    input: Plan,
+    thrift: Thrift,
+) -> Result<Plan> {
     let written = input.schema();
     // This also hides what DataFusion knows of constants below, for which it would drop keys.
     let input = ProjectExec::rename(input, without_views(&written))?.into_plan();
@@ -76,7 +80,7 @@ pub(super) fn append_calls(calls: &[(ColumnId, &Expr)], input: Plan, frugal: boo
     // A key that both partitions and orders is constant in a partition, so its direction is moot.
     let partition = longest.partition_by().iter().cloned().map(PhysicalSortExpr::new_default);
     let input = match LexOrdering::new(partition.chain(longest.order_by().iter().cloned())) {
-        Some(order) => in_order(order, input, frugal)?,
+        Some(order) => in_order(order, input, thrift)?,
         None => input,
     };
     match ranks::wanted(&calls) {
