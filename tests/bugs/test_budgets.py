@@ -89,7 +89,7 @@ SKEWED = """(SELECT CASE WHEN i % 10 > 0 THEN NULL ELSE i % 3000 END AS g, i % 2
 PERCENTILES = """median(n), percentile_cont(0.123) WITHIN GROUP (ORDER BY i::float8 / 3 DESC),
     percentile_cont(1) WITHIN GROUP (ORDER BY n), median(n) FILTER (WHERE g = 10)"""
 DISTINCTS = """count(DISTINCT n), count(DISTINCT md5(n::text)), sum(DISTINCT n / 2), avg(i),
-    min(n::text), first_value(i ORDER BY n, i), count(*)"""
+    min(n::text), first_value(i ORDER BY n, i), approx_distinct(half), count(*)"""
 
 
 @pytest.mark.parametrize("calls", [PERCENTILES, DISTINCTS], ids=["percentiles", "distincts"])

@@ -26,7 +26,7 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type, UInt64Typ
 use arrow::row::{OwnedRow, RowConverter, SortField};
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::logical_expr::Accumulator;
+use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
@@ -216,7 +216,7 @@ struct Groups {
 struct Group {
     /// `None` if the aggregate has no keys.
     key: Option<OwnedRow>,
-    others: Vec<Box<dyn Accumulator>>,
+    others: Vec<Merger>,
     /// For each collector, how many values it has, and their fold once they have begun.
     collected: Vec<(u64, Option<Fold>)>,
 }
@@ -245,8 +245,8 @@ impl Groups {
     fn close(&mut self) -> Result<()> {
         let Some(Group { key, others, collected }) = self.open.take() else { return Ok(()) };
         let mut results = vec![ScalarValue::Null; others.len() + collected.len()];
-        for ((place, ..), mut other) in self.shape.others.iter().zip(others) {
-            results[*place] = other.evaluate()?;
+        for ((place, ..), other) in self.shape.others.iter().zip(others) {
+            results[*place] = other.finish()?;
         }
         for ((place, collector, _), (_, fold)) in self.shape.collectors.iter().zip(collected) {
             results[*place] = fold.map_or_else(|| collector.fold(0), Ok)?.finish()?;
@@ -272,7 +272,7 @@ impl Groups {
 
 impl Group {
     fn new(shape: &Shape, key: Option<OwnedRow>) -> Result<Self> {
-        let others = shape.others.iter().map(|it| it.1.create_accumulator()).try_collect()?;
+        let others = shape.others.iter().map(|it| Merger::new(&it.1, key.is_some())).try_collect()?;
         Ok(Self { key, others, collected: shape.collectors.iter().map(|_| (0, None)).collect() })
     }
 
@@ -292,8 +292,38 @@ impl Group {
         }
         let mut states = &rows.columns()[shape.count_at(self.collected.len())..];
         for (other, (.., own)) in self.others.iter_mut().zip(&shape.others) {
-            other.merge_batch(states.split_off(..own.len()).unwrap_or_default())?;
+            other.merge(states.split_off(..own.len()).unwrap_or_default(), rows.num_rows())?;
         }
         Ok(())
+    }
+}
+
+/// Merges one group's states of one call. It is of the kind that made them, since the two kinds of
+/// `approx_distinct` cannot read each other's.
+enum Merger {
+    Single(Box<dyn Accumulator>),
+    Grouped(Box<dyn GroupsAccumulator>),
+}
+
+impl Merger {
+    fn new(call: &AggregateFunctionExpr, has_keys: bool) -> Result<Self> {
+        match has_keys && call.groups_accumulator_supported() {
+            true => call.create_groups_accumulator().map(Self::Grouped),
+            false => call.create_accumulator().map(Self::Single),
+        }
+    }
+
+    fn merge(&mut self, states: &[ArrayRef], rows: usize) -> Result<()> {
+        match self {
+            Self::Single(it) => it.merge_batch(states),
+            Self::Grouped(it) => it.merge_batch(states, &vec![0; rows], 1),
+        }
+    }
+
+    fn finish(self) -> Result<ScalarValue> {
+        match self {
+            Self::Single(mut it) => it.evaluate(),
+            Self::Grouped(mut it) => ScalarValue::try_from_array(&it.evaluate(EmitTo::All)?, 0),
+        }
     }
 }
