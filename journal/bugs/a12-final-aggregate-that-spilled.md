@@ -15,3 +15,6 @@ down to 32, before its query fails.
 **Second try.** Twelve other aggregates over the same groups on 192 MiB all passed. Under `ROLLUP`, whose total is one group of
 1.2 million rows, eight passed. `mode` and two `count(DISTINCT …)` ended in 53200, and `array_agg` and `percentile_disc` of text
 passed 300 s. What is left of that is [a23](a23-a-giant-total-beside-small-groups.md).
+
+**Second try.** Some fifty aggregates over 250,000 groups held. Two `count(DISTINCT …)` under `ROLLUP` failed (c27), and so did a few large keys (c36).
+A `ROLLUP` of `array_agg` whose total cannot fit had not failed after 100 s: its large states leave one row in a batch.

@@ -15,3 +15,5 @@ again.
 
 **Tried.** At first only copies under way counted. Seed 8052202 of the simulator then lost rows that had been
 read while there was no second worker. Those pin their holder too.
+
+**Second try.** The report answered with one, two and three workers. With two and three the cursor was read all the while, and gave each row once.

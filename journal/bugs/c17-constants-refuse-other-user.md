@@ -11,3 +11,5 @@ their largest query. If that would not be enough, only the new query fails.
 **Tests.** `test_c17_…` in `tests/bugs/test_stability.py`.
 
 **Cost.** An open query of the user who has the most can now fail with `53200`.
+
+**Second try.** Seventy users declared cursors with constants of 100 or 500 KB. Another's list of 12,000 numbers was still answered.

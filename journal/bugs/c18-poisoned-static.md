@@ -13,3 +13,5 @@ is the worker's failure and is made again, and the worker is heavily worn, so it
 `c18_a_static_that_a_refusal_has_poisoned_is_not_the_next_users_fault` in the containment crate. No test has a cluster restart a worker for poison.
 
 **Cost.** A restart, also if the poisoned lock was only one query's.
+
+**Second try.** Each `LazyLock` of the workers' crates was read. The powers of ten of `numeric` could be filled by an attempt, and are now in a `OnceLock`.

@@ -11,3 +11,5 @@ waited, for everybody.
 **Tests.** `test_c19_…` in `tests/bugs/test_stability.py`.
 
 **Cost.** Users who have a sandbox already share 224, not 256.
+
+**Second try.** `SELECT 1` and a lookup answered at once beside 40 users with seven cursors each, and beside 270 with one.

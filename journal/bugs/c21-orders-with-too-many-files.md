@@ -10,3 +10,5 @@ one sample, only if its list is that short.
 **Test.** `test_c21_…` in `tests/bugs/test_stability.py`.
 
 **Cost.** More tasks for scans of very many tiny files.
+
+**Second try.** 60,000 CSV files, and as many Parquet files under 17 folders of the form `key=value`, were counted and joined on 192 MiB with no restart.

@@ -11,3 +11,5 @@ on all workers for a long time. One query of each run ended in XX001 after 12 tr
 **Test.** `test_c22_a_query_outlasts_a_spell_of_damage_to_its_spill_files`.
 
 **Cost.** Where no worker's disk or link ever heals, the error comes after 45 s and not 15.
+
+**Second try.** Spill files were emptied or had bits flipped for 8 s under a staged scan, a giant median and a sort of large values. All six answers were right.

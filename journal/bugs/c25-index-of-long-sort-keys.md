@@ -11,3 +11,5 @@ reserved. The documents said a thousandth. It was not shown on a worker, which w
 
 **Cost.** One more key is encoded for each block. Keys that agree in their first 256 bytes still take that much, and
 `docs/memory.md` says so.
+
+**Second try.** Keys of 64 KB to 3.8 MB were sorted on 192 MiB. The index held, but the samples of the keys did not: [c35](c35-samples-of-long-sort-keys.md).

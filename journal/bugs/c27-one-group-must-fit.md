@@ -19,3 +19,6 @@ such a list, and a window's `median` or `DISTINCT` holds its frame. [The documen
 **Second try.** Nine million rows, most in one group, on 192 MiB against DuckDB: integers, doubles with NaN and -0.0, decimals, plain
 numerics, texts and times, with `FILTER`, `DESC`, NULLs and `ROLLUP`. No answer differed. A `DISTINCT` median, and a `DISTINCT`
 count of rows of two fields, gave 53200 beside other calls, as the documents say. One `ROLLUP` met a timeout of 100 s on an overloaded machine.
+
+**Second try.** With the sorted merge forced, 333 statements over 20 types were held against the usual one. `approx_distinct` beside a
+median ended in XX000, since its grouped states were given to the other kind of accumulator. That is mended, and all else agreed.

@@ -12,3 +12,5 @@ has been told. Only the request that publishes is still waited for.
 
 **Cost.** After such a timeout the folder may hold hidden files, and the history may say `running`, until the store answers or
 its requests are given up.
+
+**Second try.** Five exports and two loads met a silent store, each with a timeout and with a cancel. All ended in 57014 within 15 s.

@@ -13,3 +13,5 @@ has none on the worker runs one attempt without.
 
 **Cost.** An attempt that needs the whole worker for over 2 s can get company. If it then runs out of memory
 it is tried again, and its query does not fail for that.
+
+**Second try.** Another user's joins and a report went on beside a task without end and three aggregates that could not fit, on 192 MiB.

@@ -10,3 +10,5 @@
 **Test.** `test_o12_…` in `tests/bugs/test_operators.py`.
 
 **Cost.** None.
+
+**Second try.** Some fifty aggregates, with `DISTINCT` over eight types, gave the same over 250,000 groups on 192 MiB as on 6 GiB.

@@ -12,3 +12,5 @@ fit.
 **Test.** `test_o13_…` in `tests/bugs/test_operators.py`.
 
 **Cost.** Such a call no longer streams.
+
+**Second try.** Ten calls with offsets and frames of 16,000 to 300,000 rows of 256 B answered on 192 MiB as on 6 GiB, each within 20 s.

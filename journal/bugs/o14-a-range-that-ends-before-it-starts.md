@@ -12,3 +12,5 @@ stay at that key's peers.
 
 **Second try.** Frames that end before they start held in `ROWS`, `GROUPS` and `RANGE`, over integers, decimals, floats and
 timestamps, in both directions and with NULL keys.
+
+**Second try.** `tests.fuzz.windows --queries 80 --seed 7000` found nothing.
