@@ -18,6 +18,9 @@ beside which another attempt took memory is made again.
 **Tests.** `test_p13_…` in `tests/bugs/test_operators.py`, with 140 MiB of code, fails on `2a11e0a`. `p13_a_task_outwaits_those_that_have_the_memory`
 in the simulator's stories. The first and the third way have no test of their own.
 
+**Tried.** At first such a task was placed again at once. Two slices that each ran long in company could then keep each other from
+being alone without end. So it now waits, holding nothing, for five minutes first. That has no test, since each wait takes 15 s.
+
 **Cost.** A query that cannot fit is tried up to twice more. Beside an attempt that never ends, it waits and does not fail.
 
 **Second try.** By reading only. Only that one place makes a worker fail a task with 53000, and each such try first waits 15 s, so

@@ -30,6 +30,8 @@ use crate::memory::{Company, Seat};
 use crate::node::Node;
 use crate::turns::Due;
 
+/// An attempt that has waited so often to be alone is placed again, perhaps on another worker.
+const MOST_VAIN_WAITS: u32 = 20;
 const MOST_FILES_NAMED: usize = 3;
 
 /// A query's decoded program, and how many rows fit a batch. It is many times the size of the
@@ -185,9 +187,21 @@ impl Attempt {
         let Task { query, stage, attempt, alone, .. } = self.task;
         let mut wanted = if alone { Company::Alone } else { Company::Others };
         let mut insists = alone;
+        // Once it has tried everything in company it only waits, and counts how often. Two that
+        // went on trying could keep each other from being alone for ever.
+        let mut crowded: Option<(Error, u32)> = None;
         loop {
             node.disk.check(query)?;
             let (company, pool) = self.take_seat(node, wanted, insists).await?;
+            match &mut crowded {
+                _ if company == Company::Alone => {}
+                Some((error, MOST_VAIN_WAITS)) => return Err(Failure::Worker(error.clone())),
+                Some((_, waits)) => {
+                    *waits += 1;
+                    continue;
+                }
+                None => {}
+            }
             let (mut batch_rows, intrusions) = (0, node.governor.intrusions());
             let tried = AssertUnwindSafe(async {
                 let program;
@@ -224,12 +238,17 @@ impl Attempt {
                         self.query.narrow(stage, (batch_rows / 16).max(NARROW_BATCH_ROWS));
                     } else if wanted == Company::Alone {
                         let was_disturbed = node.governor.intrusions() != intrusions;
-                        return Err(self.out_of_memory(
+                        match self.out_of_memory(
                             node,
                             company,
                             was_disturbed,
-                            error.message,
-                        ));
+                            error.message.clone(),
+                        ) {
+                            Failure::Worker(it) if it.state == SqlState::INSUFFICIENT_RESOURCES => {
+                                crowded = Some((it, 0));
+                            }
+                            failure => return Err(failure),
+                        }
                     }
                     tracing::info!(%query, %attempt, cause = error.message, "starts again alone");
                     wanted = Company::Alone;

@@ -272,7 +272,8 @@ impl Groups {
 
 impl Group {
     fn new(shape: &Shape, key: Option<OwnedRow>) -> Result<Self> {
-        let others = shape.others.iter().map(|it| Merger::new(&it.1, key.is_some())).try_collect()?;
+        let others =
+            shape.others.iter().map(|it| Merger::new(&it.1, key.is_some())).try_collect()?;
         Ok(Self { key, others, collected: shape.collectors.iter().map(|_| (0, None)).collect() })
     }
 
