@@ -17,4 +17,4 @@ down to 32, before its query fails.
 passed 300 s. What is left of that is [a23](a23-a-giant-total-beside-small-groups.md).
 
 **Second try.** Some fifty aggregates over 250,000 groups held. Two `count(DISTINCT …)` under `ROLLUP` failed (c27), and so did a few large keys (c36).
-A `ROLLUP` of `array_agg` whose total cannot fit had not failed after 100 s: its large states leave one row in a batch.
+A `ROLLUP` of `array_agg` whose total cannot fit ran for minutes, since its large states leave one row in a batch. With c36 it ends in 53200 after 15 s.

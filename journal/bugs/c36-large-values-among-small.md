@@ -6,9 +6,9 @@ So did `SELECT DISTINCT` of 40 values of 3.8 MB. The largest row there is 4.8 Mi
 **Cause.** DataFusion's sort and its aggregate's spill count their batches in rows. Large values that were far apart meet in one sorted
 batch. Batches of one row avoid that, but then each costs far more than it reserves.
 
-**Fix.** An attempt that is alone and has at most 32 rows in a batch uses a sort of ours, which measures bytes (`compile/wide_sort.rs`).
+**Fix.** An attempt that has one row in a batch, or is alone with at most 32, uses a sort of ours, which measures bytes (`compile/wide_sort.rs`).
 Its final aggregate sorts the states with that, and so holds only one batch's groups.
 
 **Test.** `test_c36_…` in `tests/bugs/test_budgets.py`.
 
-**Cost.** That last try is slower than it was, and always uses the disk.
+**Cost.** Such an attempt always uses the disk, and sorts all its rows for a `LIMIT`.

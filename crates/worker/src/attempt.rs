@@ -206,7 +206,9 @@ impl Attempt {
             let tried = AssertUnwindSafe(async {
                 let program;
                 (program, batch_rows) = self.query.program(node, stage).map_err(raise)?;
-                self.execute(node, pool, program, batch_rows, wanted == Company::Alone).await
+                // DataFusion would spill batches of one row with a write each, which takes minutes.
+                let frugal = wanted == Company::Alone || batch_rows == 1;
+                self.execute(node, pool, program, batch_rows, frugal).await
             });
             let error = match tried.catch_unwind().await {
                 Ok(Ok(finished)) => return Ok(finished),
