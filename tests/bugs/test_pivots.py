@@ -327,7 +327,7 @@ def test_a12_a_final_aggregate_spills_on_the_smallest_worker(tmp_path):
 
 
 @pytest.mark.long
-@known_issue("on 192 MiB, mode or array_agg under a ROLLUP of a million groups fails or crawls")
+@known_issue("mode or array_agg fails with 53200 if one group's values outgrow a worker's row")
 @pytest.mark.parametrize("call", ["mode() WITHIN GROUP (ORDER BY v)", "array_agg(s)"])
 def test_a23_a_total_that_collects_its_rows_spills_beside_many_small_groups(tmp_path, call):
     lines = """
