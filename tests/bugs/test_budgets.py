@@ -125,7 +125,8 @@ def test_c35_rows_are_ordered_by_long_keys(small, rows, times):
 
 #: The large values are far apart, and neighbours once they are sorted.
 RARE = """(SELECT i, CASE WHEN i % {every} = 0 THEN 'z' || repeat(md5(i::text), {times})
-    ELSE nullif(md5((i % 50000)::text), md5('7')) END AS s FROM generate_series(1, 100000) g(i)) t"""
+    ELSE nullif(md5((i % 50000)::text), md5('7')) END AS s
+    FROM generate_series(1, 100000) g(i)) t"""
 
 
 @pytest.mark.parametrize(("every", "times"), [(500, 20_000), (4000, 120_000)])
