@@ -1,6 +1,6 @@
 # k58: a later use of a parameter did not have the type of its first
 
-**How it showed.** `at >= $1 AND at < $1 + interval '1 day'` failed with 42804, unless the client stated a type. So did other
+**How it showed.** `at >= $1 AND at < $1 + interval '1 day'` in a select list failed with 42804, unless the client stated a type. So did other
 uses that make no sense without one, such as `unnest($1)`. In `at >= $1 AND $2 > $1`, the second parameter was a text.
 
 **Cause.** All uses were typed at once, each by itself. One that the planner refused cost every parameter its type.

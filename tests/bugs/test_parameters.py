@@ -281,7 +281,7 @@ def test_k57_an_array_whose_dimensions_disagree_is_refused(both, text):
 @pytest.mark.parametrize(
     "case",
     [
-        ("SELECT id FROM r WHERE at >= $1 AND at < $1 + interval '1 hour'", "2020-01-02 02:30"),
+        ("SELECT at >= $1 AND at < $1 + interval '1 hour' FROM r", "2020-01-02 02:30"),
         ("SELECT id FROM r WHERE at >= $1 AND at < $1 + $2 AND id < $3", NOON, "1 day", "3"),
         ("SELECT id FROM r WHERE cardinality($1::int[]) > 0 AND id <= array_length($1, 1)", "{7}"),
         ("SELECT tags = $1, unnest($1) FROM r", "{a}"),
