@@ -23,3 +23,5 @@ both sides, at scale 10, tables that were said to be 1,000 times too small or to
 
 **Review of the replaced test.** It has the same bound, five lies for one, and the comparison that promise A9 words. It is looser in that it no longer
 compares with `adaptive = off`, which is the part that failed. That loss is unchanged, and stays among the README's limits.
+
+The long test of 67 has not yet run to its end: each try was on a busy machine, and was stopped first.
