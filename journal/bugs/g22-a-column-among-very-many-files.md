@@ -21,4 +21,5 @@ listed, so `EXPLAIN SELECT count(*)` made 5,231 requests where it may make 100.
 
 **Second try.** `COPY`, `PREPARE`, cursors, `USING` and `ANALYZE` had the column. But its name was taken for an outer query's
 column, or in `GROUP BY` for an alias. So such a bare name, if the table lacks it, now has the footers read too.
-`CREATE VIEW` reads no file, and its `*` stands for the columns that the table has by then, however few files are new.
+`CREATE VIEW` reads no file, and its `*` stands for the columns that the table has by then, however few files are new:
+[g24](g24-a-view-of-files-not-yet-read.md).

@@ -1168,6 +1168,7 @@ def test_g22_a_column_of_one_old_file_among_very_many_is_found(db, tmp_path):
         ("SELECT s FROM t WHERE id = 2", "{a: 1, b: 7}"),
         ("SELECT count(*) FROM t NATURAL JOIN (VALUES (2, 'Rome')) v (id, city)", "0"),
         ("SELECT (SELECT max(city) FROM t) FROM (VALUES ('Rome')) v (city)", "Oslo"),
+        ("SELECT count(*) FROM (VALUES ('Rome')) v (city) WHERE city IN (SELECT city FROM t)", "0"),
         ("SELECT min(id), 7 AS city FROM t GROUP BY city ORDER BY 1 DESC", "2"),
         ("CREATE TABLE s AS SELECT t.* FROM t; SELECT max(city) FROM s", "Oslo"),
     ],
@@ -1186,6 +1187,16 @@ def test_g22_whatever_depends_on_the_columns_of_a_bucket_finds_them(
     (tmp_path / "150a.parquet").unlink()
     store.upload(tmp_path, location)
     assert db.pgconn.exec_(sql.encode()).get_value(0, 0) == expected.encode()
+
+
+@known_issue("a new view's * lacks the column of a file that no query has read yet")
+def test_g24_a_new_view_has_the_columns_of_files_that_came_before_it(db, tmp_path):
+    write(tmp_path / "a.parquet", id=[1])
+    attach(db, tmp_path)
+    write(tmp_path / "b.parquet", id=[2], city=["Oslo"])
+    with db.transaction(force_rollback=True):
+        db.execute("CREATE VIEW v AS SELECT * FROM t")
+        assert rows(db, "SELECT * FROM v WHERE id = 2") == [(2, "Oslo")]
 
 
 @pytest.mark.parametrize(("value", "test"), [("infinity", "> '2263"), ("-infinity", "< '1600")])
