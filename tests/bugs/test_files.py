@@ -1189,7 +1189,6 @@ def test_g22_whatever_depends_on_the_columns_of_a_bucket_finds_them(
     assert db.pgconn.exec_(sql.encode()).get_value(0, 0) == expected.encode()
 
 
-@known_issue("a new view's * lacks the column of a file that no query has read yet")
 def test_g24_a_new_view_has_the_columns_of_files_that_came_before_it(db, tmp_path):
     write(tmp_path / "a.parquet", id=[1])
     attach(db, tmp_path)

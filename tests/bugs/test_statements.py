@@ -487,6 +487,5 @@ def test_q112_a_char_keeps_its_spaces_through_every_call(agree, sql):
     agree(sql)
 
 
-@known_issue("round or log of numeric_exp or numeric_power, by these names, is 42883", strict=False)
 def test_q113_an_internal_name_of_postgres_can_be_an_argument(agree):
     agree("SELECT round(numeric_exp(0::numeric(12, 0)))")

@@ -78,6 +78,7 @@ impl Host {
                 request.describe().await.map(|(it, rows)| (sent_types(it), SentSchema(rows))),
             ),
             Task::DescribeWrite => encode(request.describe_write().await.map(sent_types)),
+            Task::LookForColumns => encode(request.look_for_columns().await),
             Task::DescribeView => {
                 encode(request.describe_view().await.map(|(it, reads)| (SentSchema(it), reads)))
             }

@@ -45,6 +45,8 @@ pub enum Task {
     Describe,
     /// `Vec<SentType>`, of its parameters.
     DescribeWrite,
+    /// Nothing. Its tables gain the columns of their new files, if its answer would show those.
+    LookForColumns,
     /// `(SentSchema, Reads)`: the columns of a view, and of what it reads.
     DescribeView,
     /// `(SentQuery, SentSchema)`, with the columns as the client sees them.

@@ -109,6 +109,10 @@ impl Planning {
         self.run(Task::DescribeWrite, |types, _| Ok(received(types))).await
     }
 
+    pub async fn look_for_columns(self) -> Result<()> {
+        self.run(Task::LookForColumns, |(), _| Ok(())).await
+    }
+
     /// The columns of a view of this query, and those of the relations that it names.
     pub async fn describe_view(self) -> Result<(SchemaRef, Reads)> {
         self.run(Task::DescribeView, |(SentSchema(columns), reads), _| Ok((columns, reads))).await

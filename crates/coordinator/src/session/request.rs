@@ -100,6 +100,14 @@ impl Request {
         Ok(self.parameters.iter().filter_map(|it| it.data_type.clone()).collect())
     }
 
+    /// For a query that is not run now, and so lists no files. Its errors are for describing to find.
+    pub async fn look_for_columns(mut self) -> Result<()> {
+        match self.pin().await {
+            Ok(_) => self.host.tables.look_for_all_columns(&self.pinned),
+            Err(_) => Ok(()),
+        }
+    }
+
     /// The columns of a view of this query, and those of the relations that it names.
     pub async fn describe_view(mut self) -> Result<(SchemaRef, Reads)> {
         let mut pinned = self.pin().await?;

@@ -252,6 +252,7 @@ pub fn record_missing_reads(catalog: &Catalog) -> Result<()> {
 
 impl Session {
     pub(super) async fn create_view(&self, create: CreateView) -> Result<&'static str> {
+        self.interrupt.guard(self.request(&create.query, Vec::new()).look_for_columns()).await?;
         let (_, schema) = self.describe_query(&create.query, Vec::new()).await?;
         let query = create.held_to(schema.fields().iter().map(|field| field.name()).collect())?;
         let held = self.parse(&query).await.map_err(Error::unlocated)?.pop();

@@ -215,6 +215,11 @@ impl RemoteTables {
         self.ask(Question::Grow(self.names_in(statements).unwrap_or_default()))
     }
 
+    /// Only if the statements take columns without naming them, as a `*` does.
+    pub fn look_for_all_columns(&self, statements: &[Statement]) -> Result<()> {
+        if Wanted::by(statements).is_all { self.look_for_columns(statements) } else { Ok(()) }
+    }
+
     fn names_in(&self, statements: &[Statement]) -> Result<Vec<String>> {
         let names = statements.iter().map(|it| super::names_in(&self.0.base, it));
         names.flatten_ok().process_results(|names| names.unique().collect())
