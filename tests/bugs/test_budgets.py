@@ -7,6 +7,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from harness.cluster import wait_until
+from tests.bugs import known_issue
 from tests.bugs.test_operators import outcome, started
 
 ROWS = "SELECT i AS id, i % 997 AS k, md5(i::text) AS pad FROM {} g(i)"
@@ -140,3 +142,17 @@ RARE = """(SELECT i, CASE WHEN i % {every} = 0 THEN 'z' || repeat(md5(i::text), 
 )
 def test_c36_a_few_large_values_among_many_small(small, roomy, sql, every, times):
     assert_same(small, roomy, sql.format(RARE.format(every=every, times=times)))
+
+
+@known_issue("bytes_spilled in system.queries leaves out what a scan of wide rows puts on disk")
+def test_c37_a_staged_scan_counts_what_it_spills(tmp_path):
+    texts, location = pa.array([f"{n:060}" for n in range(30_000)]), tmp_path / "wide.parquet"
+    columns = {f"c{at}": texts for at in range(60)}
+    pq.write_table(pa.table(columns), location, compression="zstd")
+    with started(tmp_path) as cluster, cluster.connect() as connection:
+        connection.execute(f"CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION '{location}'")
+        sql = f"SELECT count(greatest({', '.join(columns)})) FROM t"
+        assert connection.execute(sql).fetchall() == [(30_000,)]
+        spilled = "SELECT bytes_spilled FROM system.queries WHERE sql = %s AND state = 'finished'"
+        rows = wait_until(lambda: connection.execute(spilled, [sql]).fetchall(), "its record")
+        assert rows[0][0] > 0

@@ -14,6 +14,7 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.postgres import Postgres
+from tests.bugs import known_issue
 
 TABLE = """
 CREATE TABLE r (id INT, small SMALLINT, big BIGINT, kg REAL, km FLOAT8, price NUMERIC(10, 2),
@@ -419,3 +420,40 @@ def test_k8_nanoseconds_are_kept_or_refused(cluster, both):
         fine = pyarrow.record_batch({"p": pyarrow.array([1], pyarrow.time64("ns"))})
         with pytest.raises(adbc.Error, match="finer than microseconds"):
             cursor.execute("SELECT ?", fine)
+
+
+@known_issue("a NaN numeric, an infinite date or a timestamp of the last years cannot be stored")
+@pytest.mark.parametrize(
+    "kind, value",
+    [
+        ("numeric", "NaN"),
+        ("date", "infinity"),
+        ("timestamp", "-infinity"),
+        ("timestamp", "294276-12-31 00:00"),
+    ],
+)
+def test_k62_every_value_of_postgres_can_be_stored(both, kind, value):
+    for connection in reversed(both):
+        connection.execute(f"DROP TABLE IF EXISTS k62; CREATE TABLE k62 (x {kind})")
+        connection.execute("INSERT INTO k62 VALUES (%s)", [value])
+    ours, expected = (rows_of(it.pgconn.exec_(b"SELECT x FROM k62")) for it in both)
+    assert ours == expected
+
+
+@known_issue("jsonb || jsonb is refused, and so is the text '24 hours' as a time zone")
+@pytest.mark.parametrize(
+    "sql, value",
+    [("SELECT '[1]'::jsonb || %s", "[2]"), ("SELECT at AT TIME ZONE %s FROM r", "24 hours")],
+    ids=["jsonb", "zone"],
+)
+def test_k63_two_rare_operands_are_taken(both, sql, value):
+    ours, expected = (it.execute(f"{sql} ORDER BY 1", [value]).fetchall() for it in both)
+    assert ours == expected
+
+
+@known_issue("the parameter of json_typeof is described as text, not as json")
+def test_k64_json_typeof_asks_for_json(both):
+    for connection in both:
+        connection.pgconn.prepare(b"", b"SELECT json_typeof($1)")
+    ours, expected = (it.pgconn.describe_prepared(b"").param_type(0) for it in both)
+    assert ours == expected

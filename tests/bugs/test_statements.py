@@ -489,3 +489,16 @@ def test_q112_a_char_keeps_its_spaces_through_every_call(agree, sql):
 
 def test_q113_an_internal_name_of_postgres_can_be_an_argument(agree):
     agree("SELECT round(numeric_exp(0::numeric(12, 0)))")
+
+
+@known_issue("grouping sets take a text or a numeric, and its cast to its own type, for two keys")
+@cases(text="text", plain="numeric", scaled="numeric(10, 2)")
+def test_q114_a_cast_that_changes_nothing_is_the_same_key(agree, sql):
+    agree(f"""SELECT x, x::{sql} FROM (SELECT id::{sql} AS x FROM t) z
+        GROUP BY GROUPING SETS ((x), (x::{sql})) ORDER BY 1, 2""")
+
+
+@known_issue("a stored name[] keeps items of over 63 bytes, which PostgreSQL cuts")
+def test_q115_a_stored_array_of_names_is_cut(agree):
+    agree("""CREATE TABLE q115 (x name[]); INSERT INTO q115 VALUES (ARRAY[repeat('a', 70)]);
+        SELECT length(x[1]) FROM q115""")
