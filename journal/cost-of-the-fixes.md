@@ -1,10 +1,52 @@
 # What did the correctness fixes cost?
 
-About 220 bugs were fixed between `2a11e0a` and `7312a1f`, with no work on speed. Small statements
-became slower, by 0.3 to 1.6 ms each. TPC-H may be a tenth slower, and the freight joins are as before.
+Hundreds of bugs were fixed after `2a11e0a`, with no work on speed. By `21e843f4`, TPC-H and the freight joins had become
+5 to 9% slower. An insert of one row takes 3.2 ms more, a query through a view 1.7 ms, and a lookup 0.8 ms. Regret is as before.
+
+## All the fixes up to `21e843f4`
+
+That commit is "Refuse a catalog's URL of another kind (s35)". The machine and the first two commands are those under
+[Time](#time), with three runs each in turn. Each run ended with this one. Every answer equalled DuckDB's.
+
+    scripts/bench freight --scale 3 --slots 1 --memory 2GiB --parts regret --lies too_small too_large --repeats 2
+
+Times are medians in milliseconds, with their ranges. A ratio is bold where the two ranges do not overlap.
+
+| Part | `2a11e0a` | `21e843f4` | New over old |
+|---|---|---|---|
+| TPC-H, all 22 | 2,098 (1,958 to 2,150) | 2,286 (2,216 to 2,455) | **1.09** |
+| TPC-H 1 | 85 (84 to 95) | 102 (100 to 115) | **1.20** |
+| TPC-H 2 | 55 (49 to 55) | 54 (54 to 64) | 0.99 |
+| TPC-H 17 | 77 (76 to 78) | 90 (83 to 96) | **1.16** |
+| TPC-H 20 | 94 (83 to 102) | 97 (88 to 98) | 1.03 |
+| The 30 freight joins, true statistics | 1,968 (1,967 to 2,006) | 2,126 (2,109 to 2,282) | **1.08** |
+| The same, `inverted` statistics | 1,888 (1,856 to 1,906) | 2,066 (2,060 to 2,298) | **1.09** |
+| The same, true, at scale 3 on workers of one core | 3,981 (3,541 to 3,995) | 4,179 (4,088 to 4,245) | **1.05** |
+| A join that spills 422 MiB | 2,300 (2,209 to 2,362) | 2,367 (2,311 to 2,403) | 1.03 |
+| 200 inserts of one row | 2,192 (2,099 to 2,295) | 2,834 (2,767 to 3,174) | **1.29** |
+| 200 lookups | 1,558 (1,338 to 1,569) | 1,711 (1,676 to 1,891) | **1.10** |
+| 200 queries of no table | 236 (201 to 250) | 299 (248 to 322) | 1.27 |
+| 200 queries through a view | 1,238 (1,077 to 1,259) | 1,585 (1,262 to 1,713) | **1.28** |
+| A `RANGE` window with an offset | 570 (551 to 585) | 314 (282 to 320) | **0.55** |
+| `COPY lineitem TO` Parquet | 904 (876 to 956) | 996 (931 to 1,004) | 1.10 |
+
+| Regret of the freight joins, in each of the three runs | `2a11e0a` | `21e843f4` |
+|---|---|---|
+| Median, with file statistics | 1.01, 1.00, 1.03 | 1.02, 1.05, 1.03 |
+| Worst, with file statistics | 1.19, 1.31, 1.23 | 1.23, 1.26, 1.31 |
+| Median, with `file_statistics = off` | 1.02, 1.00, 1.04 | 1.03, 1.05, 1.03 |
+| Worst, with `file_statistics = off` | 1.50, 1.36, 1.69 | 1.43, 1.73, 1.54 |
+
+The last row is always `13_wide_rows` under `too_small`, which was **above 1.5 in two runs of three with either program**.
+With true statistics it takes about 75 ms, which counts as 100. No other query was above 1.31.
+
+No difference was traced to a fix. The fixes after `21e843f4` were not timed. Nor were large loads of stored tables (c33),
+medians and `DISTINCT` in partial aggregates (c27), cyclic joins (a19), plain `numeric` in external files (q87, q101) or
+TLS handshakes (m8). The sections below are earlier measurements, of parts of the same fixes.
 
 ## Time
 
+These are the first 220 or so fixes, up to `7312a1f`.
 Build each commit with `cargo build --release --locked -p pivotwell`. Then, for each program in turn:
 
     export PIVOTWELL=CHECKOUT/target/release/pivotwell
@@ -37,8 +79,7 @@ program was the slower in all three turns for the inserts and the lookups. No di
 
 ## Not timed
 
-- The fixes after `7312a1f`.
-- Larger scales, TPC-DS, the music suite, the peak hour, regret, and the time that a fault adds.
+- Larger scales, TPC-DS, the music suite, the peak hour, and the time that a fault adds.
 - A PostgreSQL catalog, several coordinators, logins, long transactions and Flight SQL.
 - Buckets, Iceberg, CSV, and large loads of stored tables.
 
@@ -80,8 +121,7 @@ a query through a view by about 1.5 ms. TPC-H and the freight joins did not chan
 | `COPY lineitem TO` Parquet | 948 (920 to 961) | 978 (976 to 987) | **1.03** |
 
 No difference was traced by experiment. A commit now waits for two more syncs (p16), and on SQLite each query for one (p29).
-The fixes after `d547798a` were not timed, nor was anything else under [Not timed](#not-timed), but for
-[some false statistics](../benchmarks/README.md#regret-after-the-correctness-fixes).
+The benchmarks have [false against true statistics](../benchmarks/README.md#regret-after-the-correctness-fixes), with faults too.
 
 | Where | What changed, also after `d547798a` |
 |---|---|
