@@ -132,3 +132,13 @@ The benchmarks have [false against true statistics](../benchmarks/README.md#regr
 | Exports | 20 bytes of checksums before a footer (f32), the logical type `UUID` (f37), and a longer name for the staging folder (f34). |
 | Buckets | One more request for each listing, at a store that does not say whether a page is the last (g21). |
 | Clients | Tokens are longer (x20). A seed of `TABLESAMPLE` takes other rows of a stored table than before (s29). |
+
+## Formats and protocols after `04ec5247`
+
+| Where | What changed |
+|---|---|
+| The catalog | A new kind of rounding (q100), marks and roundings on some new columns (q78, q106), the instant beside a definition's zone (q91), and a count of recoveries (x25). A restore skips ten million ids of queries (p38). |
+| Nodes' folders | The coordinator's `stamp` has three more words (p26). After a reboot, or as one of several, a coordinator waits for half of the disks. |
+| Between nodes | Only X25519 is offered, and new keys are P-256. Older certificates work (m8). Workers have one more request (s26). `ALTER WORKER` waits for most disks (p37). |
+| External files | A column that is declared `numeric`, or is an undeclared `decimal(38, 20)`, is a plain `numeric`, by which no row group is skipped (q87, q101). The first `*` on a table reads every footer that has not been read (g22, g24). |
+| Clients | Nested JSON is text over Flight SQL (k61). `CREATE TABLE AS` refuses `current_time` (q96). |

@@ -182,6 +182,24 @@ def test_a24_short_queries_keep_the_fifth_promise_through_a_pause(tmp_path):
             assert ratio <= misestimates.PROMISE, name
 
 
+@known_issue("with file_statistics off, a short join of wide rows misses the fifth promise", False)
+@pytest.mark.long
+def test_a25_wide_rows_keep_the_fifth_promise_without_file_statistics(tmp_path):
+    """It counts time, so it needs an idle machine."""
+    data, sql = datasets.dataset("freight", 3), datasets.queries("freight")["13_wide_rows"]
+    with (
+        Cluster(tmp_path, [data.folder], workers=4, slots=1, memory="2GiB") as cluster,
+        Database(cluster, data) as database,
+    ):
+
+        def seconds(lie: str | None) -> float:
+            database.set_statistics(LIES.get(lie))
+            runs = [database.check(sql, file_statistics="off") for _ in range(5)]
+            return statistics.median(it.seconds for it in runs)
+
+        assert seconds("too_small") <= 1.5 * seconds(None)
+
+
 def test_k44_the_activity_shows_a_failed_transaction(tmp_path):
     state = "SELECT state FROM pg_stat_activity WHERE usename = 'bob'"
     with small_cluster(tmp_path) as cluster, contextlib.closing(cluster.connect(user="bob")) as bob:
