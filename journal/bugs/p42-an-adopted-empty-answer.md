@@ -13,3 +13,8 @@ So was one whose first coordinator had recorded the end of its empty answer befo
 **Tests.** `test_p42_…` in `tests/bugs/test_history.py`.
 
 **Cost.** With several coordinators, an empty answer that nobody fetches ends as cancelled after 15 s, like one that has rows.
+
+**Second try.** Six kinds of empty answer, among them `LIMIT 0` and an empty table, were fetched from another coordinator after a kill or a pause of the
+first, at once and after adoption, computed or not. All 48 had their column, and the shell printed its header each time.
+
+**Review.** The test first asked for exactly one takeover, but the client's coming is a second. It is as strict without that.

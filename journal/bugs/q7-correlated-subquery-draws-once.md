@@ -16,3 +16,6 @@ The volatile call stays above that join.
 **Second try.** A row of `VALUES` or a branch of a union that does not itself read the outer row still drew once. It now
 draws for each.
 `WITH ORDINALITY` drew its list twice, once for the items and once for their number. It now computes it once.
+
+**Review of a changed test.** The fuzzer of statements now passes the column that such a subquery reads through `OFFSET 0`, since PostgreSQL draws only once
+for a constant. The judge and the counts are as strict. The shape is narrower: that subquery no longer reads a join's column directly.

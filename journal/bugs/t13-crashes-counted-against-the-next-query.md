@@ -7,3 +7,5 @@ crashed on a slow worker after it had failed. The two queries had caused 7 and 9
 
 **Fix.** The test counts by the query that each line names, and at its end, so late crashes now count against their own query.
 The limit is the same.
+
+**Review.** Another reader found it as strict. It does not bound how many different queries crash.
