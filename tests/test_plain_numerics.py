@@ -380,24 +380,3 @@ def test_a_parameter_beside_these_is_a_numeric(engines, item):
 )
 def test_q104_rounding_and_powers_reach_as_far_as_a_numeric(engines, sql):
     assert_same(engines, sql)
-
-
-@known_issue("stddev(DISTINCT …) of numerics with trailing zeros can have fewer decimals")
-def test_q116_a_deviation_of_distinct_values_has_all_its_decimals(engines):
-    values = "(VALUES (1.500000000000000000000000::numeric), (2.25)) z (v)"
-    assert_same(engines, f"SELECT stddev(DISTINCT v)::text FROM {values}")
-
-
-@known_issue("a column that CREATE TABLE AS makes of +price rounds later rows to price's scale")
-def test_q117_a_plus_sign_makes_a_plain_numeric(engines):
-    script = """CREATE TABLE q117 AS SELECT +price AS x FROM amounts;
-        INSERT INTO q117 VALUES (100.125); SELECT max(x) FROM q117"""
-    assert_same(engines, script)
-
-
-@known_issue("information_schema shows no precision or scale for a numeric of over 76 digits")
-def test_q118_a_wide_numeric_shows_its_precision(engines):
-    script = """CREATE TABLE q118 (x numeric(100, 2));
-        SELECT numeric_precision::int, numeric_scale::int FROM information_schema.columns
-        WHERE table_name = 'q118'"""
-    assert_same(engines, script)

@@ -41,6 +41,7 @@ use self::intervals::IntervalSum;
 pub use self::items::DISTINCT_ITEMS;
 use self::moments::{Moments, Statistic};
 use self::numerics::NumericSum;
+pub use self::numerics::SPREAD;
 use self::texts::Texts;
 use crate::functions::time::INTERVAL;
 use crate::functions::{
@@ -54,6 +55,8 @@ enum Kind {
     SumBigint,
     /// A sum of floats as a `real`.
     SumReal,
+    /// The sum of the squares of plain `numeric`s.
+    Squares,
     Average,
     Least,
     Greatest,
@@ -72,6 +75,7 @@ const DEFINITIONS: &[(&[&str], Kind)] = &[
     (&["max_float"], Kind::Greatest),
     (&["sum_real"], Kind::SumReal),
     (&["count_texts"], Kind::CountTexts),
+    (&["__squares"], Kind::Squares),
     (&["bit_xor"], Kind::Xor),
     (&["regr_count"], Kind::CountPairs),
     (&["avg", "mean"], Kind::Average),
@@ -103,6 +107,7 @@ pub static MIN_FLOAT: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFI
 pub static MAX_FLOAT: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[3]));
 pub static SUM_REAL: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[4]));
 pub static COUNT_TEXTS: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[5]));
+pub static SQUARES: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| define(DEFINITIONS[6]));
 
 /// Ends the name of an aggregate whose result is a plain `numeric`. The planner knows it by the name
 /// without, which has the provisional type.
@@ -112,6 +117,14 @@ const OF_NUMERICS: &str = "_numeric";
 pub fn of_exact_numbers(name: &str) -> Option<Arc<AggregateUDF>> {
     let is_meant = |own: &&(&[&str], Kind)| own.0[0].strip_suffix(OF_NUMERICS) == Some(name);
     DEFINITIONS.iter().find(is_meant).copied().map(define)
+}
+
+/// The variance or the deviation of exact numbers that has this name.
+pub fn spread_named(name: &str) -> Option<Statistic> {
+    match DEFINITIONS.iter().find(|(names, _)| names[0] == name)? {
+        (_, Kind::Of(statistic)) if name.ends_with(OF_NUMERICS) => Some(*statistic),
+        _ => None,
+    }
 }
 
 pub fn all() -> impl Iterator<Item = Arc<AggregateUDF>> {
@@ -153,7 +166,7 @@ fn is_long(data_type: &DataType) -> bool {
 macro_rules! with_total {
     ($kind:expr, $input:expr, $total:ident => $body:expr) => {
         match ($kind, $input) {
-            (Kind::Of(_), long) if is_long(long) => {
+            (Kind::Of(_) | Kind::Squares, long) if is_long(long) => {
                 type $total = NumericSum<true>;
                 $body
             }
@@ -244,6 +257,7 @@ impl AggregateUDFImpl for Exactly {
             (Kind::Least | Kind::Greatest, [float]) if float.is_floating() => types.to_vec(),
             (Kind::SumReal, [float]) if float.is_floating() => vec![Float64],
             (Kind::CountPairs, [_, _]) if types.iter().all(is_number) => vec![Float64; 2],
+            (Kind::Squares, [plain]) if is_plain_numeric(plain) => types.to_vec(),
             (Kind::Xor, [Null]) => vec![Int64],
             (Kind::Xor, [whole]) if whole.is_integer() => types.to_vec(),
             (Kind::CountTexts, [text]) if text.is_string() || text.is_binary() => types.to_vec(),

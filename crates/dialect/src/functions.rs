@@ -86,7 +86,7 @@ pub use self::strings::OVERLAY;
 pub use self::text::{AT_LEAST_ZERO, quote_name};
 use crate::error::raise;
 
-type Function = LazyLock<Arc<ScalarUDF>>;
+pub(crate) type Function = LazyLock<Arc<ScalarUDF>>;
 
 pub fn all() -> Vec<Arc<ScalarUDF>> {
     let own = [&SINGLE_VALUE, &ROW, &NAMED_CAST, &MOST_FREQUENT, &BY_TEMPLATE, &FIRST_PRESENT]
@@ -103,6 +103,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         .chain([&COALESCE, &UNTYPED, &TO_CHARACTER]);
     let all = all.chain([&PROVISIONAL, &LISTS, &WITH_SPACES, &TRIM_ITEMS, &TO_VARYING]);
     let all = all.chain([&WITH_WIDTHS, &FIELDS_WITH_SPACES, &RANGE_KEY, &NUMERIC_SERIES]);
+    let all = all.chain([&crate::aggregates::SPREAD]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())
         .chain(clock::all())
@@ -253,7 +254,7 @@ type Returns = fn(&[DataType]) -> Result<DataType>;
 /// Takes arrays of equal length, and the type that it must return.
 type Kernel = fn(&[ArrayRef], &DataType) -> Result<ArrayRef>;
 
-fn as_given(types: &[DataType]) -> Option<Vec<DataType>> {
+pub(crate) fn as_given(types: &[DataType]) -> Option<Vec<DataType>> {
     Some(types.to_vec())
 }
 
@@ -282,7 +283,7 @@ impl Definition {
     }
 }
 
-fn define(
+pub(crate) fn define(
     name: &'static str,
     accepts: Accepts,
     returns: Returns,

@@ -3,6 +3,8 @@
 //! The values of each scale are summed apart. So no row is rescaled, and a sliding window's sum loses the
 //! decimals of the rows that have left it.
 
+use std::sync::LazyLock;
+
 use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::array::AsArray;
 use datafusion::arrow::datatypes::DataType;
@@ -13,7 +15,9 @@ use super::Kind;
 use super::accumulate::{Call, Total};
 use super::exact::{read_count, write_count};
 use super::floats::written;
-use crate::functions::{Number, Numbers, plain_numerics, to_number};
+use crate::functions::{
+    Function, Number, Numbers, as_given, define, plain_numeric, plain_numerics, to_number,
+};
 
 #[derive(Clone, Debug, Default)]
 pub struct NumericSum<const SQUARES: bool> {
@@ -63,6 +67,7 @@ impl<const SQUARES: bool> NumericSum<SQUARES> {
         Ok(match kind {
             _ if count == 0 => None,
             Kind::Sum | Kind::SumBigint => Some(total(0, 1)),
+            Kind::Squares => Some(total(1, 2)),
             Kind::Average => Some(total(0, 1).over(&Number::whole(count))?),
             Kind::Of(statistic) => statistic.of_numbers(count, total(0, 1), total(1, 2))?,
             other => return internal_err!("{other:?} of a numeric"),
@@ -129,6 +134,25 @@ impl<const SQUARES: bool> Total for NumericSum<SQUARES> {
     fn allocated_bytes(&self) -> usize {
         self.bytes
     }
+}
+
+/// `__spread(aggregate, count, sum, sum of squares)` is the variance or the deviation with that name.
+pub static SPREAD: Function =
+    LazyLock::new(|| define("__spread", as_given, |_| Ok(plain_numeric()), spreads));
+
+fn spreads(args: &[ArrayRef], _: &DataType) -> Result<ArrayRef> {
+    let [name, counts, sums, squares] = args else { return internal_err!("a spread lacks a part") };
+    let (counts, sums, squares) = (Numbers::of(counts)?, Numbers::of(sums)?, Numbers::of(squares)?);
+    plain_numerics((0..name.len()).map(|row| {
+        let name = name.as_string_opt::<i32>().map(|names| names.value(row));
+        let Some(statistic) = name.and_then(super::spread_named) else {
+            return internal_err!("a spread has no name");
+        };
+        match counts.get(row)?.digits.try_into().unwrap_or(0) {
+            0 => Ok(None),
+            count => Ok(statistic.of_numbers(count, sums.get(row)?, squares.get(row)?)?),
+        }
+    }))
 }
 
 fn read_sum(state: &mut &[u8]) -> Result<BigInt> {

@@ -16,7 +16,7 @@ use datafusion::logical_expr::{
 use pivotwell_protocol::Error;
 
 use super::text::{collect_characters, has_own_spaces, pick_character, trimmed};
-use crate::aggregates::{SUM, is_exact_aggregate};
+use crate::aggregates::{SPREAD, SQUARES, SUM, is_exact_aggregate, spread_named};
 use crate::algebra::{aggregate, columns, map_exprs, named, project, take};
 use crate::error::raise;
 use crate::functions::time::{
@@ -271,12 +271,12 @@ fn call(call: &mut AggregateFunction, schema: &DFSchema) -> Result<Option<Finish
     Ok(Some(Box::new(|list| of_list.call([vec![list], options].concat()))))
 }
 
-/// With `DISTINCT`, `sum` and `avg` get plain `numeric`s without their trailing zeros. This call gives a 0 with
-/// the most that any had.
+/// With `DISTINCT`, sums, averages and spreads get plain `numeric`s without their trailing zeros. This call
+/// gives a 0 with the most that any had.
 fn lost_zeros(call: &AggregateFunction, schema: &DFSchema) -> Option<AggregateFunction> {
-    let ("sum" | "avg_numeric", true, [value]) =
-        (call.func.name(), call.params.distinct, &call.params.args[..])
-    else {
+    let name = call.func.name();
+    let has_scale = matches!(name, "sum" | "avg_numeric") || spread_named(name).is_some();
+    let (true, [value]) = (has_scale && call.params.distinct, &call.params.args[..]) else {
         return None;
     };
     let mut zeros = call.clone();
@@ -307,16 +307,23 @@ fn groups(node: Aggregate) -> Result<LogicalPlan> {
                     others.push(named(Expr::AggregateFunction(call), &name));
                     Expr::from(name)
                 };
-                let (zero, is_average) = (beside(zero), own.func != *SUM);
+                let (zero, name) = (beside(zero), own.func.name().to_owned());
                 own.func = SUM.clone();
                 call(own, &input)?;
-                let count = is_average
-                    .then(|| beside(AggregateFunction { func: count_udaf(), ..own.clone() }));
+                let mut also = |func| beside(AggregateFunction { func, ..own.clone() });
+                let count = (name != "sum").then(|| also(count_udaf()));
+                let squares = spread_named(&name).map(|_| also(SQUARES.clone()));
                 finishes.push(Some(Box::new(|sum| {
-                    let count = count.map(|it| cast(it, numeric_type(&DataType::Int64)));
-                    count
-                        .into_iter()
-                        .fold(ADD.call(vec![sum, zero]), |sum, count| DIVIDE.call(vec![sum, count]))
+                    let sum = ADD.call(vec![sum, zero]);
+                    match (count, squares) {
+                        (Some(count), Some(squares)) => {
+                            SPREAD.call(vec![lit(name), count, sum, squares])
+                        }
+                        (Some(count), None) => {
+                            DIVIDE.call(vec![sum, cast(count, numeric_type(&DataType::Int64))])
+                        }
+                        (None, _) => sum,
+                    }
                 })))
             }
             Expr::AggregateFunction(own) => finishes.push(call(own, &input)?),
