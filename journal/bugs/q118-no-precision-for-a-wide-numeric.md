@@ -1,10 +1,15 @@
-# q118: `information_schema` shows no precision for `numeric(100, 2)` (open)
+# q118: `information_schema` showed no precision for `numeric(100, 2)`
 
-**How it showed.** `numeric_precision` and `numeric_scale` are NULL, where PostgreSQL has 100 and 2.
+**How it showed.** `numeric_precision` and `numeric_scale` were NULL, where PostgreSQL has 100 and 2. A `numeric(5, -1)` was shown as `numeric(6, 0)`.
 
-**Cause.** Such a column is a plain `numeric` that is rounded and checked ([q100](q100-precisions-that-arrow-lacks.md)), and is
-shown as one.
+**Found by** a reading of the differences that `docs/dialect.md` admitted, and the negative scale by its fixer.
 
-**Test.** `test_q118_…` in `tests/test_plain_numerics.py`, expected to fail.
+**Cause.** The catalog's tables were made from Arrow types. Such a column is a plain `numeric` that is rounded and checked
+([q100](q100-precisions-that-arrow-lacks.md)), and only its table's layout has what was declared.
 
-**Tried.** Nothing yet.
+**Fix.** The outline of a stored table carries the declared digits to `pg_attribute`, from which the views and `format_type` read them.
+A view's column, and a result's, still have the modifier of their Arrow type.
+
+**Test.** `test_q118_…` in `tests/bugs/test_numerics.py`.
+
+**Cost.** One more field in a message between a coordinator and its own planning process.

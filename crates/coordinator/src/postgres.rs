@@ -37,7 +37,7 @@ use connection::Connection;
 pub use rows::TextColumn;
 pub use rows::as_text;
 use startup::Arrival;
-pub use types::{postgres_type, type_modifier, type_size};
+pub use types::{numeric_modifier, postgres_type, type_modifier, type_size};
 use wire::{Inbox, Received, client_gone};
 
 /// How long clients get to take the news of a shutdown.

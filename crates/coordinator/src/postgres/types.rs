@@ -177,10 +177,15 @@ pub fn type_modifier(data_type: &DataType) -> i32 {
     match *data_type {
         DataType::Decimal128(precision, scale @ 0..)
         | DataType::Decimal256(precision, scale @ 0..) => {
-            (i32::from(precision) << 16 | i32::from(scale)) + 4
+            numeric_modifier(precision.into(), scale.into())
         }
         _ => -1,
     }
+}
+
+/// The scale has eleven bits, of which the first is its sign.
+pub fn numeric_modifier(precision: i16, scale: i16) -> i32 {
+    (i32::from(precision) << 16 | i32::from(scale) & 0x7ff) + 4
 }
 
 /// The same as [`described`], but for a width, by which no text is read.

@@ -203,7 +203,7 @@ fn type_name(oid: i64, modifier: Option<i64>) -> Result<Option<String>> {
     Ok(match (element, name, modifier) {
         (Some(element), ..) => type_name(element.into(), modifier)?.map(|name| name + "[]"),
         (_, "numeric", Some(size @ 4..)) => {
-            Some(format!("numeric({},{})", (size - 4) >> 16, (size - 4) & 0xffff))
+            Some(format!("numeric({},{})", (size - 4) >> 16, ((size - 4) & 0x7ff ^ 0x400) - 0x400))
         }
         _ => Some(SQL_NAMES.iter().find(|(own, _)| *own == name).map_or(name, |it| it.1).into()),
     })

@@ -59,6 +59,8 @@ pub struct Relation {
     pub definition: Option<String>,
     pub rows: u64,
     pub bytes: u64,
+    /// Of each stored column, the precision and the scale that were declared, if its type does not show them.
+    pub digits: Vec<Option<(i16, i16)>>,
 }
 
 pub struct Snapshot {
@@ -95,6 +97,7 @@ impl Snapshot {
         for table in outlines.iter().filter(|it| is_readable(&it.name)) {
             let added = snapshot.add(NAMESPACES[1], &table.name, table.schema.clone());
             (added.rows, added.bytes) = (table.rows.0, table.bytes.0);
+            added.digits = table.digits.clone();
         }
         for view in tables.views()?.values().filter(|it| is_readable(&it.name)) {
             let owner = snapshot.add_role(&view.owner, true);
@@ -120,6 +123,7 @@ impl Snapshot {
             definition: None,
             rows: 0,
             bytes: 0,
+            digits: vec![],
         })
     }
 

@@ -20,7 +20,7 @@ use pivotwell_protocol::{Error, Result};
 
 use super::snapshot::{NAMESPACES, OWNER, Snapshot};
 use super::{activity, functions, view};
-use crate::postgres::{postgres_type, type_modifier, type_size};
+use crate::postgres::{numeric_modifier, postgres_type, type_modifier, type_size};
 
 /// Those that are the same in every PostgreSQL.
 const CONSTANT: [&str; 5] = ["pg_am", "pg_get_keywords", "pg_language", "pg_tablespace", "pg_type"];
@@ -235,12 +235,18 @@ fn attributes(snapshot: &Snapshot) -> Columns {
         relations.flat_map(|(oid, it)| it.schema.fields().iter().zip(1..).map(|it| (*oid, it)))
     };
     let types = || all().map(|(_, (field, _))| field.data_type());
+    let modifiers = all().map(|(oid, (field, number))| {
+        match snapshot.relations[&oid].digits.get(number as usize - 1) {
+            Some(&Some((precision, scale))) => numeric_modifier(precision, scale),
+            _ => type_modifier(field.data_type()),
+        }
+    });
     vec![
         ("attrelid", numbers(all().map(|(oid, _)| oid))),
         ("attname", texts(all().map(|(_, (field, _))| field.name()))),
         ("attnum", numbers(all().map(|(_, (_, number)): (_, (_, i64))| number))),
         ("atttypid", numbers(types().map(|it| postgres_type(it).oid()))),
-        ("atttypmod", numbers(types().map(type_modifier))),
+        ("atttypmod", numbers(modifiers)),
         ("attlen", numbers(types().map(|it| type_size(&postgres_type(it))))),
         ("attndims", numbers(types().map(|it| postgres_type(it).name().starts_with('_')))),
         ("attstorage", texts(["p"])),

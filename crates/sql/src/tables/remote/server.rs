@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
+use arrow::datatypes::DataType;
 use bytes::Bytes;
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::Expr;
@@ -10,7 +11,7 @@ use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentBatch;
-use pivotwell_catalog::{Layout, Statistics, Table, Users, Views};
+use pivotwell_catalog::{Layout, Rounding, Statistics, Table, Users, Views};
 use pivotwell_dialect::to_error;
 use pivotwell_operators::scan::Rules;
 use pivotwell_planner::query::ListedFile;
@@ -109,7 +110,13 @@ impl TableServer {
                 (Table { statistics: Statistics::default(), ..Table::clone(table) }, layout)
             })),
             Question::Grantable => encode(catalog.grantable()),
-            Question::Outlines => encode(Ok(catalog.tables().iter().map(outline).collect_vec())),
+            Question::Outlines => encode(
+                catalog
+                    .tables()
+                    .iter()
+                    .map(|table| Ok(outline(table, catalog.layout(table)?)))
+                    .collect::<Result<Vec<_>>>(),
+            ),
             Question::SystemSchemas => encode(system::schemas(&tables).await),
             Question::SystemPage(name, filter) => {
                 let page = system::page(&tables, &name, filter, self.reader.clone()).await;
@@ -240,9 +247,21 @@ fn list_number(listed: &ListedFile) -> Option<usize> {
     listed.file.location.strip_prefix(STAND_IN)?.parse().ok()
 }
 
-fn outline(table: &Arc<Table>) -> Outline {
+fn outline(table: &Table, layout: Option<Layout>) -> Outline {
     let (name, schema) = (table.definition.name.clone(), Rules::left_out(&table.definition.schema));
-    Outline { name, schema, rows: table.statistics.rows, bytes: table.statistics.bytes }
+    let roundings = layout.map(|it| it.constraints.conversions.roundings).unwrap_or_default();
+    let digits = roundings.into_iter().zip(schema.fields()).map(|(rounding, field)| {
+        match (rounding, field.data_type()) {
+            (Rounding::Within { precision, scale }, _) => Some((precision, scale)),
+            // A negative scale is held as so many more digits.
+            (Rounding::To(scale), &DataType::Decimal128(held, _)) => {
+                Some((i16::from(held) + i16::from(scale), scale.into()))
+            }
+            _ => None,
+        }
+    });
+    let digits = digits.collect();
+    Outline { name, schema, rows: table.statistics.rows, bytes: table.statistics.bytes, digits }
 }
 
 fn if_new<T>(latest: &Arc<T>, sent: &mut Weak<T>) -> Option<Arc<T>> {
