@@ -6,9 +6,9 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, NullEquality, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
 
 use super::expr::convert;
@@ -31,7 +31,25 @@ pub fn can_show(plan: &LogicalPlan) -> bool {
     };
     any_part(plan, makes_plain, |_, _| true)
         || any_part(plan, prints, |part, schema| has_operand(part, schema, may_be_numeric))
-        || any_part(plan, prints, |_, _| true) && any_part(plan, is_choice, hides_one)
+        || any_part(plan, prints, |_, _| true)
+            && (any_part(plan, is_choice, hides_one) || hides_one_in_set(plan))
+}
+
+/// The planner gives a set operation the types of its first input.
+fn hides_one_in_set(plan: &LogicalPlan) -> bool {
+    let is_numeric = |it: &FieldRef| may_be_numeric(it.data_type());
+    let search = plan.apply_with_subqueries(|node| {
+        let is_set = match node {
+            LogicalPlan::Join(join) => join.null_equality == NullEquality::NullEqualsNull,
+            other => matches!(other, LogicalPlan::Union(_)),
+        };
+        let hides = |input: &&LogicalPlan| {
+            let mut pairs = input.schema().fields().iter().zip(node.schema().fields());
+            pairs.any(|(own, shown)| is_numeric(own) && !is_numeric(shown))
+        };
+        Ok(stop_if(is_set && node.inputs().iter().any(hides)))
+    });
+    !matches!(search, Ok(TreeNodeRecursion::Continue))
 }
 
 /// Whether any part of an expression is of a `kind`, and passes a test.

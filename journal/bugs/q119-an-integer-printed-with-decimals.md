@@ -1,0 +1,15 @@
+# q119: after a set operation, an integer was printed with decimals
+
+**How it showed.** `SELECT x::text FROM (SELECT id AS x FROM t UNION SELECT price FROM t) z` gave `'1.00'`, where PostgreSQL gives `'1'`.
+So did `EXCEPT`.
+
+**Found by** the fixer of q117, while comparing set operations with PostgreSQL.
+
+**Cause.** Values keep their own scales only in a statement that can make text of a `numeric`. That is judged on the plan as written,
+where a set operation has the types of its first input, so the cast seemed to be of an integer.
+
+**Fix.** A statement that makes any text also keeps the scales if a set operation hides a `numeric` in that way, as it did for `CASE`.
+
+**Test.** `test_q119_…` in `tests/bugs/test_numerics.py`.
+
+**Cost.** In such a statement, a column in which several scales meet is a plain `numeric`, which is slower.
