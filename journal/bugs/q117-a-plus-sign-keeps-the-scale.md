@@ -1,10 +1,20 @@
-# q117: `+price` keeps its scale in `CREATE TABLE AS` (open)
+# q117: `+price` kept its scale in `CREATE TABLE AS`
 
-**How it showed.** The new column is a `numeric(10, 2)` like `price`, so a later 100.125 is stored as 100.13. In PostgreSQL it is
+**How it showed.** The new column was a `numeric(10, 2)` like `price`, so a later 100.125 was stored as 100.13. In PostgreSQL it is
 a plain `numeric`, and keeps every digit.
 
-**Cause.** `+price` is taken for a copy of the column.
+**Found by** a reading of the differences that `docs/dialect.md` admitted. Its fixer then held some 1,000 `CREATE TABLE AS` against PostgreSQL,
+over ten declared types. One more shape rounded where PostgreSQL does not: a `USING` of two columns with one Arrow type, of which only
+one had a declared precision.
 
-**Test.** `test_q117_…` in `tests/test_plain_numerics.py`, expected to fail.
+**Cause.** DataFusion's planner drops a `+`, so the result passed for a copy. The shared column of `USING` was judged by one side.
 
-**Tried.** Nothing yet.
+**Fix.** A `+` leaves a mark in the plan as written. A shared column has what both keys agree on, as the branches of a `CASE` do.
+A copy through `nullif`, a subscript or an outer reference now keeps its scale, as in PostgreSQL.
+
+**Left.** A copy through `ARRAY(SELECT …)`, a recursive query or a choice that a constant decides is a plain `numeric`, where
+PostgreSQL keeps the scale. That stores every digit that it is given.
+
+**Test.** `test_q117_…` in `tests/bugs/test_numerics.py`.
+
+**Cost.** None.

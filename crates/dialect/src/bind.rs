@@ -33,7 +33,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use pivotwell_protocol::SqlState;
 
-pub use self::from::UNLIKE_KEYS;
+pub use self::from::SHARED_KEYS;
 use self::from::{Relation, renamed};
 pub use self::keys::TableKeys;
 pub use self::kinds::printed;

@@ -45,7 +45,7 @@ mod with;
 
 pub use aggregates::{Collector, Fold, is_exact_aggregate};
 pub use algebra::values;
-pub use bind::UNLIKE_KEYS;
+pub use bind::SHARED_KEYS;
 pub use bind::{TableKeys, printed};
 pub use deferral::defer_errors;
 pub use empty::assume_empty;

@@ -156,8 +156,8 @@ impl Binder<'_> {
             let equality = Expr::from(own.clone()).eq(other.clone().into());
             let types =
                 [left.plan.schema().data_type(&own)?, right.plan.schema().data_type(&other)?];
-            let are_unlike = types[0] != types[1] && types.iter().any(|it| it.is_decimal());
-            equalities.push(if are_unlike { equality.alias(UNLIKE_KEYS) } else { equality });
+            let may_round = types.iter().any(|it| it.is_decimal() || it.is_temporal());
+            equalities.push(if may_round { equality.alias(SHARED_KEYS) } else { equality });
             let tables = [&own, &other].map(|it| it.relation.as_ref().map_or("", |it| it.table()));
             let value = merged(kind, [(&left.plan, &own), (&right.plan, &other)], &enclosing)?;
             shared.push((folded(name), tables.join(" and "), value));
@@ -338,9 +338,9 @@ impl Binder<'_> {
     }
 }
 
-/// Names an equality of `USING` between a decimal and a number of another type. Their shared column has no
-/// declared scale, though it is one side's own.
-pub const UNLIKE_KEYS: &str = "__unlike_keys";
+/// Names an equality of `USING` between numbers or times. Though their shared column is one side's own, it has
+/// a declared precision only if both have the same.
+pub const SHARED_KEYS: &str = "__shared_keys";
 
 /// A table's columns, with types that the planner can compute with.
 fn with_provisional_types(table: LogicalPlan) -> Result<LogicalPlan> {

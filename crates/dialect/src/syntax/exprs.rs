@@ -134,6 +134,12 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } if matches!(*expr, Expr::Interval(_)) => {
             Expr::UnaryOp { op: UnaryOperator::Minus, expr: Box::new(Expr::Nested(expr)) }
         }
+        // The planner would drop the sign, and the result would pass for a copy of its operand.
+        Expr::UnaryOp { op: op @ UnaryOperator::Plus, expr }
+            if !matches!(*expr, Expr::Value(_)) =>
+        {
+            call(NAMED_CAST.name(), vec![Expr::UnaryOp { op, expr }])
+        }
         Expr::Interval(interval) => super::time::interval(interval)?,
         Expr::Extract { field, expr, .. } => super::time::extract(&field, *expr),
         Expr::Value(ref bits) if let Value::HexStringLiteral(digits) = &bits.value => {

@@ -4,7 +4,6 @@
 //! One that is computed has neither.
 
 use arrow::datatypes::{DataType, Field};
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, NullEquality};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan, TableScan};
@@ -12,7 +11,7 @@ use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
 use itertools::Itertools;
 use pivotwell_catalog::{Layout, Rounding};
 use pivotwell_dialect::{
-    FIT_DIGITS, PROVISIONAL, PROVISIONAL_NUMERIC, SCHEMA, TO_CHARACTER, TO_VARYING, UNLIKE_KEYS,
+    FIT_DIGITS, PROVISIONAL, PROVISIONAL_NUMERIC, SCHEMA, SHARED_KEYS, TO_CHARACTER, TO_VARYING,
     beyond_decimals, holds_plain_numeric, is_varying, padded, padded_width, varying,
 };
 
@@ -29,6 +28,30 @@ pub struct Declared {
 
 /// The layout of the stored table with this name, and the names of its columns.
 pub type Layouts<'a> = dyn Fn(&str) -> Option<(Layout, Vec<String>)> + 'a;
+
+/// Where the columns of a query can come from.
+struct Context<'a> {
+    layouts: &'a Layouts<'a>,
+    /// The nearest rows that an outer reference can mean, with their own context.
+    enclosing: Option<(Vec<&'a LogicalPlan>, &'a Context<'a>)>,
+}
+
+impl<'a> Context<'a> {
+    fn within(&'a self, rows: Vec<&'a LogicalPlan>) -> Self {
+        Self { layouts: self.layouts, enclosing: Some((rows, self)) }
+    }
+
+    fn find(&self, column: &Column, inputs: &[&LogicalPlan]) -> Option<Declared> {
+        inputs.iter().find_map(|input| {
+            Some(Declared::by_column(input, input.schema().maybe_index_of_column(column)?, self))
+        })
+    }
+
+    fn find_outer(&self, column: &Column) -> Option<Declared> {
+        let (rows, outer) = self.enclosing.as_ref()?;
+        outer.find(column, rows).or_else(|| outer.find_outer(column))
+    }
+}
 
 impl Declared {
     const COMPUTED: Self =
@@ -71,19 +94,23 @@ impl Declared {
     }
 
     /// Of the column at this position of a plan as written.
-    #[recursive::recursive]
     pub fn by_query(plan: &LogicalPlan, at: usize, layouts: &Layouts) -> Self {
+        Self::by_column(plan, at, &Context { layouts, enclosing: None })
+    }
+
+    #[recursive::recursive]
+    fn by_column(plan: &LogicalPlan, at: usize, context: &Context) -> Self {
         let column = || Expr::Column(Column::from(plan.schema().qualified_field(at)));
         let value = match plan {
-            LogicalPlan::TableScan(scan) => return Self::by_table(scan, at, layouts),
+            LogicalPlan::TableScan(scan) => return Self::by_table(scan, at, context.layouts),
             LogicalPlan::Values(node) => {
-                return agreed(node.values.iter().map(|row| Self::by_cast(&row[at])));
+                return Self::by_choice(node.values.iter().map(|row| &row[at]), plan, context);
             }
             _ if meet_by_position(plan) => {
                 let inputs = plan.inputs();
                 let each = inputs
                     .iter()
-                    .map(|it| (it.schema().field(at), Self::by_query(it, at, layouts)));
+                    .map(|it| (it.schema().field(at), Self::by_column(it, at, context)));
                 let same =
                     each.map(|(field, own)| (field.data_type().clone(), own)).all_equal_value();
                 return same.map_or(Self::COMPUTED, |(_, own)| own);
@@ -101,50 +128,66 @@ impl Declared {
                 return Self::COMPUTED;
             }
             LogicalPlan::Join(join)
-                if join.filter.as_ref().is_some_and(|it| is_shared_by_unlike(it, &column())) =>
+                if let Some(keys) =
+                    join.filter.as_ref().and_then(|it| shared_keys(it, &column())) =>
             {
-                return Self::COMPUTED;
+                return Self::by_choice(keys, plan, context);
+            }
+            LogicalPlan::Join(join)
+                if let Some(at) = at.checked_sub(join.left.schema().fields().len())
+                    && at < join.right.schema().fields().len() =>
+            {
+                return Self::by_column(&join.right, at, &context.within(vec![&join.left]));
             }
             _ => column(),
         };
-        Self::by_value(&value, plan, layouts)
+        Self::by_value(&value, plan, context)
     }
 
-    /// Of an expression of this node. A choice has what all of its values agree on.
+    /// Of an expression of this node.
     #[recursive::recursive]
-    fn by_value(value: &Expr, node: &LogicalPlan, layouts: &Layouts) -> Self {
-        let choices = match value {
-            Expr::Column(column) => {
-                let mut inputs = node.inputs().into_iter();
-                let source =
-                    inputs.find_map(|it| Some((it, it.schema().maybe_index_of_column(column)?)));
-                return source
-                    .map_or(Self::COMPUTED, |(input, at)| Self::by_query(input, at, layouts));
+    fn by_value(value: &Expr, node: &LogicalPlan, context: &Context) -> Self {
+        let may_round =
+            |it| type_in(node, it).is_some_and(|it| it.is_decimal() || it.is_temporal());
+        let own = match value {
+            Expr::Column(column) => context.find(column, &node.inputs()),
+            Expr::OuterReferenceColumn(_, column) => context.find_outer(column),
+            Expr::ScalarSubquery(query) => {
+                Some(Self::by_column(&query.subquery, 0, &context.within(node.inputs())))
             }
-            Expr::ScalarFunction(call) if call.func == *PROVISIONAL => {
-                return Self::by_value(&call.args[0], node, layouts);
+            Expr::Case(Case { when_then_expr, else_expr: Some(otherwise), .. }) => {
+                let results = when_then_expr.iter().map(|(_, result)| &**result);
+                Some(Self::by_choice(results.chain([&**otherwise]), node, context))
             }
-            Expr::ScalarSubquery(query) => return Self::by_query(&query.subquery, 0, layouts),
-            Expr::ScalarFunction(call)
-                if matches!(call.name(), "coalesce" | "greatest" | "least") =>
-            {
-                call.args.iter().collect()
+            Expr::ScalarFunction(call) if let Some(first) = call.args.first() => {
+                Some(match call.name() {
+                    _ if call.func == *PROVISIONAL => Self::by_value(first, node, context),
+                    "coalesce" | "greatest" | "least" => Self::by_choice(&call.args, node, context),
+                    "nullif" if may_round(first) => Self::by_value(first, node, context),
+                    "make_array" => Self::by_choice(&call.args, node, context).of_items(),
+                    "array_item" | "array_part" => Self::by_value(first, node, context).of_items(),
+                    _ => Self::by_cast(value),
+                })
             }
-            Expr::Case(Case { when_then_expr, else_expr: Some(otherwise), .. }) => when_then_expr
-                .iter()
-                .map(|(_, result)| &**result)
-                .chain([&**otherwise])
-                .collect_vec(),
-            _ => return Self::by_cast(value),
+            _ => Some(Self::by_cast(value)),
         };
-        let input = pivotwell_dialect::input_schema(node).ok();
-        let each = choices.into_iter().map(|it| {
-            (
-                input.as_ref().and_then(|input| it.get_type(input).ok()),
-                Self::by_value(it, node, layouts),
-            )
-        });
-        each.into_iter().all_equal_value().map_or(Self::COMPUTED, |(_, own)| own)
+        own.unwrap_or(Self::COMPUTED)
+    }
+
+    /// What all of these values agree on.
+    fn by_choice<'e>(
+        values: impl IntoIterator<Item = &'e Expr>,
+        node: &LogicalPlan,
+        context: &Context,
+    ) -> Self {
+        let mut each =
+            values.into_iter().map(|it| (type_in(node, it), Self::by_value(it, node, context)));
+        each.all_equal_value().map_or(Self::COMPUTED, |(_, own)| own)
+    }
+
+    /// An array and its items share only what their types tell.
+    fn of_items(self) -> Self {
+        if self == Self::default() { self } else { Self::COMPUTED }
     }
 
     fn by_cast(value: &Expr) -> Self {
@@ -202,6 +245,10 @@ impl Declared {
     }
 }
 
+fn type_in(node: &LogicalPlan, value: &Expr) -> Option<DataType> {
+    value.get_type(&pivotwell_dialect::input_schema(node).ok()?).ok()
+}
+
 /// Whether each column has the type of the same column of all inputs.
 fn meet_by_position(plan: &LogicalPlan) -> bool {
     match plan {
@@ -212,17 +259,21 @@ fn meet_by_position(plan: &LogicalPlan) -> bool {
     }
 }
 
-/// Whether `USING` makes one column of this and of a number of another type.
-fn is_shared_by_unlike(condition: &Expr, column: &Expr) -> bool {
-    let search = condition.exists(|part| {
-        Ok(matches!(part, Expr::Alias(marked) if marked.name == UNLIKE_KEYS
-            && matches!(&*marked.expr, Expr::BinaryExpr(keys) if *keys.left == *column || *keys.right == *column)))
-    });
-    search.unwrap_or(false)
-}
-
-fn agreed(mut parts: impl Iterator<Item = Declared>) -> Declared {
-    parts.all_equal_value().unwrap_or(Declared::COMPUTED)
+/// The two keys that `USING` makes one column of, if this is one of them.
+#[recursive::recursive]
+fn shared_keys<'e>(condition: &'e Expr, column: &Expr) -> Option<[&'e Expr; 2]> {
+    match condition {
+        Expr::BinaryExpr(both) => {
+            shared_keys(&both.left, column).or_else(|| shared_keys(&both.right, column))
+        }
+        Expr::Alias(marked)
+            if marked.name == SHARED_KEYS
+                && let Expr::BinaryExpr(keys) = &*marked.expr =>
+        {
+            Some([&*keys.left, &*keys.right]).filter(|keys| keys.contains(&column))
+        }
+        _ => None,
+    }
 }
 
 /// A negative scale is stored as 0.

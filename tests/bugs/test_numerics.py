@@ -1,0 +1,86 @@
+"""Scales that a `numeric` must keep or lose, with PostgreSQL as the referee."""
+
+import itertools
+
+import pytest
+
+from tests.bugs.test_sql import cases
+from tests.test_plain_numerics import assert_same, cluster, engines
+
+__all__ = ["cluster", "engines"]
+
+_NUMBERS = itertools.count()
+
+
+@pytest.mark.parametrize("name", ["stddev", "stddev_pop", "variance", "var_pop"])
+@cases(
+    whole="SELECT {f}(DISTINCT v) FROM {z}",
+    groups="""SELECT k, {f}(DISTINCT v), {f}(DISTINCT v) FILTER (WHERE v > 2) FROM {z}
+        GROUP BY CUBE (k)""",
+    none="SELECT {f}(DISTINCT v) FROM {z} WHERE false",
+    correlated="SELECT id, (SELECT {f}(DISTINCT v) FROM {z} WHERE k = id) FROM amounts",
+)
+def test_q116_a_spread_of_distinct_values_has_all_its_decimals(engines, name, sql):
+    table = f"q116_{next(_NUMBERS)}"
+    rows = f"(1, 1.5{'0' * 23}), (1, 2.25), (1, 2.25), (2, 7), (3, NULL), (4, 1), (4, 1)"
+    assert_same(
+        engines,
+        f"""CREATE TABLE {table} (k int, v numeric); INSERT INTO {table} VALUES {rows};
+        {sql.format(f=name, z=table)}""",
+    )
+
+
+@cases(
+    plus="SELECT +price FROM amounts",
+    cast="SELECT +price::numeric(5, 1) FROM amounts",
+    wide="SELECT +price::numeric(100, 1) FROM amounts",
+    subquery="SELECT +(SELECT price FROM amounts WHERE id = 1)",
+    choice="SELECT coalesce(price, +price) FROM amounts",
+    key="SELECT +price FROM amounts GROUP BY 1",
+    union="SELECT price FROM amounts UNION SELECT +price FROM amounts",
+    values="VALUES (+1.5::numeric(5, 1))",
+    shared="SELECT price FROM amounts JOIN (SELECT +price AS price FROM amounts) z USING (price)",
+    shared_alike="SELECT price FROM amounts a JOIN amounts b USING (id, price)",
+    nullif="SELECT nullif(price, 0) FROM amounts",
+    item="SELECT (ARRAY[price])[1] FROM amounts",
+    outer="SELECT (SELECT price) FROM amounts",
+    lateral="SELECT y FROM amounts, LATERAL (SELECT price AS y) z",
+)
+def test_q117_a_new_column_rounds_only_where_postgresqls_does(engines, sql):
+    table = f"q117_{next(_NUMBERS)}"
+    assert_same(
+        engines,
+        f"""CREATE TABLE {table} AS {sql}; INSERT INTO {table} VALUES (100.125);
+        SELECT * FROM {table}""",
+    )
+
+
+@pytest.mark.parametrize("digits", ["100, 2", "78", "3, 5", "5, -1", "100, -3", "50, 2", "10, 2"])
+def test_q118_the_catalog_shows_the_declared_precision(engines, digits):
+    table = f"q118_{next(_NUMBERS)}"
+    assert_same(
+        engines,
+        f"""CREATE TABLE {table} (id int, x numeric({digits}), y numeric);
+        CREATE TABLE {table}_copy AS SELECT y, x FROM {table};
+        SELECT numeric_precision::int, numeric_scale::int, format_type(atttypid, atttypmod)
+        FROM information_schema.columns JOIN pg_attribute ON attname = column_name
+        JOIN pg_class c ON c.oid = attrelid AND relname = table_name
+        WHERE table_name IN ('{table}', '{table}_copy')""",
+    )
+
+
+@pytest.mark.parametrize("other", ["at", "max(at)", "at::timestamp"])
+def test_q117_a_shared_timestamp_rounds_only_if_both_sides_do(engines, other):
+    table = f"q117_{next(_NUMBERS)}"
+    assert_same(
+        engines,
+        f"""CREATE TABLE {table} AS WITH z AS (SELECT '2020-01-01'::timestamp(0) AS at)
+        SELECT at FROM z JOIN (SELECT {other} AS at FROM z) y USING (at);
+        INSERT INTO {table} VALUES ('2020-01-01 00:00:00.25'); SELECT * FROM {table}""",
+    )
+
+
+@pytest.mark.parametrize("operation", ["UNION", "UNION ALL", "EXCEPT", "EXCEPT ALL"])
+def test_q119_an_integer_beside_a_numeric_is_printed_without_decimals(engines, operation):
+    rows = f"SELECT id AS x FROM amounts {operation} SELECT price FROM amounts WHERE id < 3"
+    assert_same(engines, f"SELECT x::text FROM ({rows}) z")
