@@ -223,6 +223,8 @@ impl Pipeline {
             }
             Operator::Shortlist(_) => {}
             Operator::Sort { fetch, .. } => self.repeatable &= fetch.is_none(),
+            // One that is never reached chooses no rows, so they are the same each time.
+            Operator::Limit { skip: 0, fetch: Some(fetch) } if self.has_fewer(*fetch, facts) => {}
             // A task that a limit ends early leaves its marks incomplete, so its rows must be the
             // last that are needed. Those that might not come back if they were lost cannot be that.
             Operator::Limit { .. }
@@ -243,6 +245,23 @@ impl Pipeline {
             }
         }
         self.steps.push(Step::Apply(operator));
+    }
+
+    /// Whether fewer than so many rows can flow, by counts that will not change.
+    fn has_fewer(&self, rows: u64, facts: &Facts) -> bool {
+        let adds_none = |step: &Step| {
+            use Operator::{Filter, Limit, Project};
+            matches!(step, Step::Apply(Filter(_) | Project(_) | Limit { .. }))
+        };
+        let is_short = || match &self.source.origin {
+            Origin::Table(scan) => {
+                scan.extents.iter().all(|extent| extent.rows.file.nominal_rows.is_none())
+                    && rows_of(&*scan.extents) < rows
+            }
+            Origin::Sealed { parts, .. } => facts.parts_bound(parts).rows.0 < rows,
+        };
+        let is_steady = self.repeatable && !self.reads_unrepeatable && !self.is_partial;
+        is_steady && self.steps.iter().all(adds_none) && is_short()
     }
 
     pub fn join(&mut self, join: protocol::Join, fanout: f64, facts: &Facts) {

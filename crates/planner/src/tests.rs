@@ -79,7 +79,11 @@ impl Story {
     }
 
     fn of(query: Query, tables: &[Declared], settings: Settings) -> Self {
-        let planner = Planner::new(query, settings, CLUSTER);
+        Self::on(CLUSTER, query, tables, settings)
+    }
+
+    fn on(capacity: Capacity, query: Query, tables: &[Declared], settings: Settings) -> Self {
+        let planner = Planner::new(query, settings, capacity);
         let names = tables.iter().map(|table| table.0).collect();
         let (stages, pending, pivots, versions) = Default::default();
         let mut story =
@@ -209,6 +213,20 @@ fn inverted_sizes_are_swapped_before_the_large_side_is_written() {
                 .finish();
         assert_eq!((story.kinds(), story.written()), (vec![PivotKind::SwapSides], vec!["depots"]));
     }
+}
+
+#[test]
+fn a29_only_a_limit_that_could_be_reached_is_unrepeatable() {
+    let repeats = |skip, fetch, nominal_rows| {
+        let tables = [("scans", 1, 1_000_000)];
+        let mut query = star(&tables);
+        Arc::make_mut(&mut query.tables[0].files[0].file).nominal_rows = nominal_rows;
+        query.root = Relation::Limit { input: Box::new(query.root), skip, fetch: Some(fetch) };
+        Story::of(query, &tables, blind()).finish().stages.iter().all(|stage| stage.repeatable)
+    };
+    assert!(repeats(0, 1_000_001, None));
+    assert!(!repeats(0, 999_999, None) && !repeats(1, 2_000_000, None));
+    assert!(!repeats(0, 2_000_000, Some(Rows(1_000_000))));
 }
 
 #[test]
