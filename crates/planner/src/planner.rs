@@ -370,7 +370,7 @@ impl Planner {
     }
 
     /// All that has been committed is void, and none of it has reached the client. What was learned
-    /// from it is kept, and the joins have their allowances anew.
+    /// from it is kept.
     pub fn start_over(&mut self) -> Vec<Command> {
         self.begin_event();
         self.stages.iter_mut().for_each(|stage| stage.running = false);
@@ -381,7 +381,7 @@ impl Planner {
         if self.version > PlanVersion(1) {
             self.record_start_over(void);
         }
-        self.allowance.renew();
+        self.allowance.forget_swaps();
         self.begin(self.first_plans.clone());
         self.considered = self.join_estimates();
         self.surprise = self.greatest_surprise.clone();

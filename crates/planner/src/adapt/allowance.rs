@@ -12,10 +12,11 @@
 //! and at most one more after each paid change: its strategy is settled, a broadcast of it is ruled
 //! out, it becomes a filter, and its skew is split. With one prune, `n` paid changes allow `5n + 5` pivots.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use pivotwell_protocol::JoinId;
+use pivotwell_protocol::{JoinId, Size};
 
+use crate::checkpoint::Trigger;
 use crate::cost::RESTART;
 
 /// For what the listing, the samples and the first small inputs show, at next to no work.
@@ -28,8 +29,9 @@ pub struct Allowance {
     /// In nanoseconds of one core, by the rows that were counted, whether they committed or not.
     work: f64,
     spent: BTreeMap<JoinId, u32>,
-    /// Kept here, since work that is given up takes its plan's history with it.
-    swapped: BTreeSet<JoinId>,
+    /// The estimates and counts on which each join has changed sides. Kept here, since work that
+    /// is given up takes its plan's history with it.
+    swapped: BTreeMap<JoinId, Vec<(Option<Size>, Size)>>,
 }
 
 impl Allowance {
@@ -41,9 +43,9 @@ impl Allowance {
         self.work
     }
 
-    /// Forgets all changes, as the plan has.
-    pub fn renew(&mut self) {
-        *self = Self { work: self.work, ..Self::default() };
+    /// Every join is on its first sides again. What was spent stays spent, as the work stays earned.
+    pub fn forget_swaps(&mut self) {
+        self.swapped.clear();
     }
 
     pub fn spent(&self, account: JoinId) -> u32 {
@@ -55,11 +57,18 @@ impl Allowance {
     }
 
     pub fn has_swapped(&self, join: JoinId) -> bool {
-        self.swapped.contains(&join)
+        self.swapped.contains_key(&join)
     }
 
-    pub fn note_swap(&mut self, join: JoinId) {
-        self.swapped.insert(join);
+    /// Work that is given up and done again gives the same count, under another name.
+    pub fn has_swapped_for(&self, join: JoinId, trigger: &Trigger) -> bool {
+        self.swapped
+            .get(&join)
+            .is_some_and(|it| it.contains(&(trigger.estimated, trigger.observed)))
+    }
+
+    pub fn note_swap(&mut self, join: JoinId, trigger: &Trigger) {
+        self.swapped.entry(join).or_default().push((trigger.estimated, trigger.observed));
     }
 
     pub fn spend(&mut self, account: JoinId) {

@@ -41,7 +41,7 @@ impl Planner {
         self.commands.extend(pivot.gives_up.iter().copied().map(Command::Discard));
         pivot.payers.iter().for_each(|&account| self.allowance.spend(account));
         if pivot.kind == PivotKind::SwapSides {
-            pivot.logged.iter().for_each(|&join| self.allowance.note_swap(join));
+            pivot.logged.iter().for_each(|&join| self.allowance.note_swap(join, &pivot.trigger));
         }
         pivot.narrowings.iter().for_each(|narrowing| narrowing.note(&mut self.facts));
         if pivot.narrowings.iter().any(|narrowing| narrowing.upsets_order()) {

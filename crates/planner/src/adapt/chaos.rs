@@ -137,7 +137,9 @@ impl Planner {
         // Chaos could spend all that a long query earns. It gets only what every join starts with.
         let is_free =
             |pivot: &Pivot| pivot.payers.iter().all(|&it| self.allowance.spent(it) < FREE_CHANGES);
-        if let Some(pivot) = pivot.filter(is_free) {
+        // Nor does it go on undoing, for nothing, the changes that work has paid for.
+        let is_early = self.allowance.spent(join.account) <= FREE_CHANGES;
+        if let Some(pivot) = pivot.filter(|pivot| is_early && is_free(pivot)) {
             self.apply(&address, pivot);
         }
         true

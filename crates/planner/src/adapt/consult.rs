@@ -176,7 +176,8 @@ impl Planner {
         let mut review = None;
         loop {
             self.settle();
-            review = self.begin_review().or(review);
+            // A review's own pivots change the estimates too. That is no count, and calls for no other.
+            review = self.begin_review(review.is_none()).or(review);
             if !self.consult(review.as_mut(), &mut gates) {
                 break;
             }

@@ -79,6 +79,12 @@ struct Candidate {
     saving: f64,
 }
 
+impl Candidate {
+    fn only_swaps(&self) -> bool {
+        self.changed.iter().all(|it| it.flipped)
+    }
+}
+
 /// The graph under `root` in its cheapest order, for plan version 1.
 pub fn cheapest_order(situation: &Situation<'_>, root: &Join, scope: Scope<'_>) -> Option<Plan> {
     order(situation, root, scope, &|_, _| 1.0).map(|ordered| ordered.plan)
@@ -96,7 +102,9 @@ pub fn reorder(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
         };
         candidate.saving - price - noise - (1.0 - worthwhile) * candidate.stake
     };
+    let is_stale = |it: &Changed| situation.allowance.has_swapped_for(it.id, trigger);
     let candidates = candidates(situation, site.join, site.scope(), &|_, _| 1.0).into_iter();
+    let candidates = candidates.filter(|it| !(it.only_swaps() && it.changed.iter().any(is_stale)));
     let (gain, best) = candidates.map(|it| (gain(&it), it)).max_by(|a, b| a.0.total_cmp(&b.0))?;
     (gain > 0.0).then(|| pivot(site.join, best, trigger.clone()))
 }
@@ -117,12 +125,13 @@ pub fn at_any_cost(
 }
 
 fn pivot(root: &Join, candidate: Candidate, trigger: Trigger) -> Pivot {
+    let only_swaps = candidate.only_swaps();
     let Candidate { plan, changed, gives_up, .. } = candidate;
     let mut payers: Vec<_> = changed.iter().map(|it| it.account).collect();
     payers.sort();
     payers.dedup();
     // A reorder is one pivot however many joins it moves, but each swap is one of its own.
-    let (kind, logged) = if changed.iter().all(|it| it.flipped) {
+    let (kind, logged) = if only_swaps {
         (PivotKind::SwapSides, changed.iter().map(|it| it.id).collect())
     } else {
         let named = changed.iter().find(|it| it.running).or(changed.first());

@@ -83,11 +83,12 @@ impl Planner {
 
     /// If anything has asked for a new plan, brings all estimates up to date, however little they
     /// have strayed, and lists the joins to weigh.
-    pub(crate) fn begin_review(&mut self) -> Option<Review> {
+    pub(crate) fn begin_review(&mut self, heeds_drift: bool) -> Option<Review> {
         if self.facts.effort.is_spent() {
             return None;
         }
-        let trigger = self.surprise.take().map(|it| it.trigger).or_else(|| self.drift())?;
+        let surprise = self.surprise.take().map(|it| it.trigger);
+        let trigger = surprise.or_else(|| heeds_drift.then(|| self.drift())?)?;
         self.greatest_reviewed =
             self.greatest_since_review.take().or(self.greatest_reviewed.take());
         let mut plans = std::mem::take(&mut self.plans);
