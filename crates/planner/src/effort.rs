@@ -1,8 +1,10 @@
 //! Bounds the planning that a running query does on the scheduler's thread, which serves all queries.
 //!
 //! Effort is counted in steps and not by a clock, so that a replay runs out at the same point. A step
-//! is about 100 ns. Once an event has used its steps, estimates are rough and the plan is kept.
+//! is about 100 ns. Once an event has used its steps, estimates are rough and the plan is kept. A
+//! review that was cut short by a low balance is made again once the query has saved enough.
 
+use std::mem::{replace, take};
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use crate::cost::Capacity;
@@ -14,20 +16,26 @@ const QUERIES_THAT_HALVE: i64 = 32;
 /// Each event earns some more, and so does each nanosecond of the workers' work.
 const EARNED_BY_AN_EVENT: i64 = 2_000;
 const EARNED_BY_WORK: f64 = 1e-5;
+/// A review that was cut short waits for so many times the steps that it had.
+const NEXT_TRY: i64 = 4;
 
 #[derive(Debug)]
 pub struct Effort {
     /// Of the present event's grant. Estimates are made through shared references.
     left: AtomicI64,
     granted: i64,
-    /// What the query has, besides what its work has earned.
     balance: i64,
+    /// By the workers' work so far.
+    earned: i64,
+    /// What a review is waiting for, and what has been put aside for it.
+    wanted: i64,
+    saved: i64,
 }
 
 impl Default for Effort {
     /// Plan version 1 is made in a sandbox, and has no bound here.
     fn default() -> Self {
-        Self { left: i64::MAX.into(), granted: 0, balance: 0 }
+        Self { left: i64::MAX.into(), granted: 0, balance: 0, earned: 0, wanted: 0, saved: 0 }
     }
 }
 
@@ -45,14 +53,35 @@ impl Effort {
 
     /// `work` is all that the query's tasks have done so far.
     pub fn begin_event(&mut self, work: f64) {
-        self.balance += EARNED_BY_AN_EVENT;
-        let has = self.balance.saturating_add((work * EARNED_BY_WORK) as i64);
-        self.granted = has.min(STEPS_AN_EVENT);
+        let before = replace(&mut self.earned, (work * EARNED_BY_WORK) as i64);
+        let income = (self.earned - before).saturating_add(EARNED_BY_AN_EVENT);
+        // Otherwise each event could spend all that the last one has brought in.
+        let put_aside = if self.is_saving() { income / 2 } else { 0 };
+        self.saved += put_aside;
+        self.balance = self.balance.saturating_add(income - put_aside);
+        if self.balance.saturating_add(self.saved) >= self.wanted {
+            (self.balance, self.wanted) = (self.balance.saturating_add(take(&mut self.saved)), 0);
+        }
+        self.granted = self.balance.min(STEPS_AN_EVENT);
         self.left = self.granted.into();
     }
 
     pub fn end_event(&mut self) {
         self.balance -= self.granted - self.left.load(Relaxed).max(0);
+    }
+
+    /// The event has run out before the end of a review. Says whether a later one could have more.
+    pub fn save_up(&mut self) -> bool {
+        let could_have_more = self.granted < STEPS_AN_EVENT;
+        if could_have_more {
+            let next_try = NEXT_TRY * self.granted.max(EARNED_BY_AN_EVENT);
+            self.wanted = self.wanted.max(next_try.min(STEPS_AN_EVENT));
+        }
+        could_have_more
+    }
+
+    pub fn is_saving(&self) -> bool {
+        self.wanted > 0
     }
 
     /// Bounds what is estimated before the first event.

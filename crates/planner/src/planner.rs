@@ -63,6 +63,8 @@ pub struct Planner {
     pub(crate) greatest_since_review: Option<Surprise>,
     /// The same before that review, in case its pivots call for another with no count between.
     pub(crate) greatest_reviewed: Option<Surprise>,
+    /// Why a review is owed, which the query is saving effort for.
+    pub(crate) postponed: Option<Trigger>,
     /// What each join was expected to yield when the order was last considered.
     pub(crate) considered: BTreeMap<JoinId, f64>,
     pub(crate) chaos: Option<Chaos>,
@@ -108,6 +110,7 @@ impl Planner {
             greatest_surprise: None,
             greatest_since_review: None,
             greatest_reviewed: None,
+            postponed: None,
             considered: BTreeMap::new(),
             adaptations: Vec::new(),
             commands: Vec::new(),
@@ -252,7 +255,7 @@ impl Planner {
             decisive |= exchange.has_enough();
         }
         if self.settings.adaptive {
-            decisive |= self.checkpoint(id);
+            decisive |= self.checkpoint(id) || self.owes_review();
         }
         if complete {
             self.halt_all([id]);
@@ -343,7 +346,7 @@ impl Planner {
         self.allowance.earn(stage.forecast.report(slice, counts));
         let straggles = adapt::is_straggler(stage, slice, &self.costs).is_some();
         stage.straggler = straggles.then_some(slice);
-        if self.watch_joins(id) | self.extrapolate(id) | straggles {
+        if self.watch_joins(id) | self.extrapolate(id) | straggles | self.owes_review() {
             self.advance()
         } else {
             self.answer()

@@ -216,6 +216,22 @@ fn inverted_sizes_are_swapped_before_the_large_side_is_written() {
 }
 
 #[test]
+fn a30_a_review_that_runs_out_of_effort_is_made_when_the_query_has_saved_enough() {
+    let mut tables = vec![("scans", 1000, 2_000_000_000), ("depots", 2_000_000, 2_000_000)];
+    tables.extend([("vans", 1_000_000, 1_000_000); 6]);
+    for queries in [0, 100_000] {
+        let settings = Settings { sampling: false, ..Settings::default() };
+        let mut story =
+            Story::on(Capacity { queries, ..CLUSTER }, star(&tables), &tables, settings);
+        let moves = |kind: &_| matches!(kind, PivotKind::SwapSides | PivotKind::ReorderJoins);
+        story.run_until(|story| story.kinds().iter().any(moves));
+        let scans = story.planner.stages.iter().filter(|it| it.scan.is_some_and(|it| it.0 == 0));
+        let read: f64 = scans.map(|stage| stage.committed_input_rows).sum();
+        assert!(read < 5e8, "beside {queries} queries, {read} rows took the wrong plan");
+    }
+}
+
+#[test]
 fn a29_only_a_limit_that_could_be_reached_is_unrepeatable() {
     let repeats = |skip, fetch, nominal_rows| {
         let tables = [("scans", 1, 1_000_000)];

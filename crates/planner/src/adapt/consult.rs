@@ -182,9 +182,23 @@ impl Planner {
                 break;
             }
         }
-        if review.is_some() && !self.facts.effort.is_spent() {
-            self.considered = self.join_estimates();
+        if self.facts.effort.is_spent() {
+            self.postpone(review);
+        } else if review.is_some() {
+            (self.considered, self.postponed) = (self.join_estimates(), None);
         }
+    }
+
+    /// The effort has run out, in the middle of a `review` or before one could begin.
+    fn postpone(&mut self, review: Option<Review>) {
+        let unheeded = || self.surprise.as_ref().map(|it| it.trigger.clone());
+        let owed = review.map(|it| it.trigger).or_else(unheeded).or(self.postponed.take());
+        self.postponed = owed.filter(|_| self.facts.effort.save_up());
+    }
+
+    /// Whether a review that had to wait for the effort could now be made.
+    pub(crate) fn owes_review(&self) -> bool {
+        self.postponed.is_some() && !self.facts.effort.is_saving()
     }
 
     /// Applies the first proposal, and says whether there was one.

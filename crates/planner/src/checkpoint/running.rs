@@ -88,7 +88,9 @@ impl Planner {
             return None;
         }
         let surprise = self.surprise.take().map(|it| it.trigger);
-        let trigger = surprise.or_else(|| heeds_drift.then(|| self.drift())?)?;
+        let trigger = surprise
+            .or_else(|| self.postponed.take_if(|_| !self.facts.effort.is_saving()))
+            .or_else(|| heeds_drift.then(|| self.drift())?)?;
         self.greatest_reviewed =
             self.greatest_since_review.take().or(self.greatest_reviewed.take());
         let mut plans = std::mem::take(&mut self.plans);
