@@ -21,7 +21,14 @@
 The changes since `2a11e0a` were read by somebody who had not made them.
 
 - `rows.rs` is as strict. Every volatile expression of the older queries reads no column, and so is still drawn anew.
-- The check against thrash counts paid pivots apart from free ones, as the design does. It allows more than 27 in all only
-  if work has paid for them, and fewer free ones than before to a join with few changes. It still fails on a16's seed.
-- It tells two swaps apart by what was counted, and forgets a join's past when the query starts over. Both are right.
-- It had come to excuse a 40001 after two strikes in any query with hazards. Now that takes a limit, an order or a volatile call.
+- `checker.rs` had become looser in four ways. Each is undone, and each had hidden a bug.
+
+| It had come to | Now | That showed |
+|---|---|---|
+| Leave paid pivots out of the 27 that a join may have | All count, as in `2a11e0a`. A join with few changes may have fewer. | [a26](../bugs/a26-reorders-that-called-for-each-other.md) |
+| Pass two swaps for equal counts, if their reasons named different things | Equal figures are no news, as in `2a11e0a`. | [a27](../bugs/a27-sides-changed-back-for-the-same-count.md) |
+| Forget a join's past when its query starts over | Its pivots and paid changes go on counting, and a start over needs a fault. | [a28](../bugs/a28-starting-over-renewed-the-allowance.md) |
+| Excuse a 40001 after two strikes in any query with a limit | Only an order or a volatile call does, as in `2a11e0a`. | [a29](../bugs/a29-a-limit-that-is-never-reached.md) |
+
+A start over still forgets on which counts a join has changed sides. It puts the join on its first sides, so the same swap again is no change back.
+The judge of `2a11e0a` forgot that and all else, since joins then got new ids. `checker/tests.rs` shows the judge made-up logs that it must condemn.

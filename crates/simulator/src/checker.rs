@@ -1,21 +1,21 @@
 //! Judges what the scheduler does, from outside, after every step.
 
 mod shapes;
+#[cfg(test)]
+mod tests;
+mod thrash;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use pivotwell_planner::Planner;
 use pivotwell_protocol::{
-    Adaptation, Counts, JoinId, Piece, PivotKind, PlanVersion, Result, Rows, Size, SqlState, Task,
-    Totals,
+    Adaptation, Counts, Piece, PivotKind, PlanVersion, Result, Rows, SqlState, Task, Totals,
 };
 
 use self::shapes::{Logged, Shapes};
+use self::thrash::Thrash;
 use crate::queries::Case;
 use crate::rows::{self, Row};
-
-/// Of those that no work pays for. No simulated query has a reason to pass this.
-const MOST_FREE_PIVOTS: usize = 27;
 
 /// How often each noteworthy thing happened.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -47,19 +47,13 @@ pub struct Witness {
     pub worker_restarted: bool,
     /// How many faults have struck workers.
     pub strikes: u32,
+    /// A fault has struck a coordinator or the catalog.
+    pub troubled: bool,
     /// How many rows there were up to the end of each page, and before each pivot.
     page_ends: BTreeSet<Rows>,
     pivots_after: Vec<Rows>,
     version: PlanVersion,
-    pivots: BTreeMap<JoinId, Vec<PivotKind>>,
-    /// For each join: its changes that work must pay for, and those of strategy on its present sides.
-    paid: BTreeMap<Option<JoinId>, usize>,
-    strategies: BTreeMap<Option<JoinId>, usize>,
-    /// The counts on which each join has changed sides, and what they were counts of.
-    swaps: Vec<(Option<JoinId>, String, Option<Size>, Size)>,
-    /// Any of these may have given any join another build side.
-    reorders: usize,
-    rows_handled: u64,
+    thrash: Thrash,
     /// By epoch. A new owner may give the ids of stages that were never saved to other ones.
     shapes: BTreeMap<u32, Shapes>,
     first_shapes: Shapes,
@@ -68,13 +62,6 @@ pub struct Witness {
 
 fn require(holds: bool, otherwise: impl FnOnce() -> String) -> Verdict {
     if holds { Ok(()) } else { Err(otherwise()) }
-}
-
-/// The first table, column, exchange or join that a reason names, such as `t3`, in whatever words.
-fn subject(reason: &str) -> String {
-    let is_id =
-        |word: &&str| word.starts_with(char::is_alphabetic) && word.ends_with(char::is_numeric);
-    reason.split([' ', ',']).find(is_id).unwrap_or_default().to_owned()
 }
 
 impl Witness {
@@ -90,15 +77,11 @@ impl Witness {
             fatal_retries: 0,
             worker_restarted: false,
             strikes: 0,
+            troubled: false,
             page_ends: [Rows(0)].into(),
             pivots_after: Vec::new(),
             version: PlanVersion(1),
-            pivots: BTreeMap::new(),
-            paid: BTreeMap::new(),
-            strategies: BTreeMap::new(),
-            swaps: Vec::new(),
-            reorders: 0,
-            rows_handled: 0,
+            thrash: Thrash::default(),
             shapes: BTreeMap::new(),
             first_shapes: Shapes::new(planner),
             logged: Logged::default(),
@@ -143,12 +126,12 @@ impl Witness {
             format!("{pivot:?} is out of place in the log")
         })?;
         self.logged.add(pivot);
-        if pivot.join.is_none() {
+        let Some(join) = pivot.join else {
             coverage.note("a query started over");
-            (self.pivots, self.paid, self.strategies, self.swaps, self.reorders) =
-                Default::default();
-            return Ok(());
-        }
+            let had_cause = self.strikes > 0 || self.troubled || self.worker_restarted;
+            self.thrash.start_over();
+            return require(had_cause, || "a query started over with nothing lost".into());
+        };
         if pivot.slices_kept > 0 {
             coverage.note(format!("{} kept committed slices", pivot.kind));
         }
@@ -157,41 +140,7 @@ impl Witness {
             pivot.kind,
             if streamed > 0 { " after rows had streamed" } else { "" }
         ));
-
-        let history = self.pivots.entry(pivot.join.unwrap_or_default()).or_default();
-        history.push(pivot.kind);
-        let paid = self.paid.entry(pivot.join).or_default();
-        match pivot.kind {
-            // For each build side, a strategy is settled and a broadcast ruled out once for nothing.
-            PivotKind::BroadcastToShuffle | PivotKind::ShuffleToBroadcast => {
-                let changes = self.strategies.entry(pivot.join).or_default();
-                *changes += 1;
-                *paid += usize::from(*changes > 2);
-            }
-            PivotKind::SwapSides | PivotKind::ReorderJoins | PivotKind::Resize => *paid += 1,
-            _ => {}
-        }
-        // A reorder names only one of the joins that it gives another build side.
-        self.strategies.retain(|&join, _| match pivot.kind {
-            PivotKind::SwapSides => join != pivot.join,
-            kind => kind != PivotKind::ReorderJoins,
-        });
-        // Four for nothing, and two for each doubling of the work, from 8 ms at 16 ns a row.
-        let earned = 4 + (2.0 * (1.0 + self.rows_handled as f64 / 500_000.0).log2()) as usize;
-        self.reorders += usize::from(pivot.kind == PivotKind::ReorderJoins);
-        let free = MOST_FREE_PIVOTS.min(5 * (*paid + self.reorders) + 5);
-        require(history.len() - *paid <= free && *paid <= earned, || {
-            format!("a join thrashed: {history:?}")
-        })?;
-        if pivot.kind != PivotKind::SwapSides {
-            return Ok(());
-        }
-        let swap = (pivot.join, subject(&pivot.reason), pivot.estimated, pivot.observed);
-        let is_first = self.swaps.iter().all(|it| it.0 != pivot.join);
-        let has_news =
-            is_first || !self.swaps.contains(&swap) && !pivot.reason.contains("pivot_chaos");
-        self.swaps.push(swap);
-        require(has_news, || format!("a join changed sides again for no new count: {pivot:?}"))
+        self.thrash.pivot(join, pivot)
     }
 
     /// A worker has run a task, which may or may not commit.
@@ -201,11 +150,12 @@ impl Witness {
             Piece::Blocks(_) => 0,
         });
         let joined = counts.joins.iter().map(|join| join.probed.0 + join.yielded.0);
-        self.rows_handled += read.chain(joined).sum::<u64>() + counts.source.0 + counts.written.0;
+        self.thrash.rows_handled +=
+            read.chain(joined).sum::<u64>() + counts.source.0 + counts.written.0;
     }
 
     pub fn pivots(&self) -> impl Iterator<Item = &[PivotKind]> {
-        self.pivots.values().map(Vec::as_slice)
+        self.thrash.pivots()
     }
 
     /// Nothing larger than the limit is ever sent to be broadcast, and no task has a plan that the log
@@ -242,9 +192,8 @@ impl Witness {
                 _ => "queries that were taken over and retried",
             });
         }
-        let unrepeatable = self.case.ordered
-            || self.case.has_limit
-            || self.case.query.exprs.iter().any(|expr| expr.volatile);
+        let unrepeatable =
+            self.case.ordered || self.case.query.exprs.iter().any(|expr| expr.volatile);
         require(self.fatal_retries <= 1 || self.strikes > 0 || self.worker_restarted, || {
             "poison had more than one more try".into()
         })?;

@@ -31,8 +31,6 @@ pub struct Case {
     pub skewed: bool,
     pub answer: Vec<Vec<Option<i64>>>,
     pub ordered: bool,
-    /// One without an order, so that its rows can differ from one attempt to the next.
-    pub has_limit: bool,
     /// A partial aggregate gives its groups out at random moments, as under pressure.
     pub splits_groups: bool,
 }
@@ -70,7 +68,6 @@ impl<'a> Builder<'a> {
             skewed: true,
             answer: Vec::new(),
             ordered: false,
-            has_limit: false,
             splits_groups: false,
         };
         Self { case, random }

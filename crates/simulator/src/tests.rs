@@ -194,9 +194,7 @@ fn r7_one_strike_beside_poison_ends_no_query() {
 
 #[test]
 fn a17_no_join_thrashes() {
-    for seed in [8_019_398, 8_037_629, 8_059_201, 8_122_922] {
-        KINDS.iter().for_each(|kind| drop(kind(seed).unwrap()));
-    }
+    passes(&[8_019_398, 8_037_629, 8_059_201, 8_122_922]);
 }
 
 #[test]
@@ -207,6 +205,44 @@ fn a22_a_second_review_names_the_count_that_led_to_the_first() {
 #[test]
 fn r12_a_worker_that_restarts_stays_for_unrepeatable_rows_that_it_has_just_made() {
     simulate_poison(9_222_905).unwrap();
+}
+
+/// One join had over 27 pivots in each. In the last, `pivot_chaos` undid each reorder.
+#[test]
+fn a26_a_reorder_is_not_undone_for_its_own_effect_on_the_estimates() {
+    passes(&[6_045_569, 6_068_879, 6_072_955]);
+}
+
+#[test]
+fn a27_sides_do_not_change_back_for_a_count_that_has_turned_them_before() {
+    passes(&[6_001_564, 6_031_301, 6_041_821, 6_043_874, 6_060_504]);
+}
+
+#[test]
+fn a28_starting_over_gives_no_changes_for_nothing() {
+    passes(&[6_009_377, 6_024_288, 6_032_365]);
+}
+
+#[test]
+fn a29_two_strikes_end_no_query_whose_limit_is_never_reached() {
+    passes(&[6_009_853, 6_015_149, 6_025_857, 6_071_515]);
+}
+
+#[test]
+fn a10_one_strike_ends_no_query_that_reads_a_limit_twice() {
+    let struck_once = |seed| {
+        let mut random = Random::seed_from_u64(seed);
+        let cases = vec![Builder::case_of_a_shared_limit(&mut random)];
+        let scenario = Scenario { workers: 3, faults: 1, cases, ..Scenario::random(&mut random) };
+        World::new(scenario, random).run().map_err(|broken| format!("seed {seed}: {broken}"))
+    };
+    let runs = (0..4000).into_par_iter().map(struck_once);
+    let reached = runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap().0;
+    assert!(reached.contains_key("an unrepeatable output was copied"));
+}
+
+fn passes(seeds: &[u64]) {
+    seeds.iter().for_each(|&seed| KINDS.iter().for_each(|kind| drop(kind(seed).unwrap())));
 }
 
 #[test]

@@ -104,14 +104,33 @@ impl<'a> Builder<'a> {
     fn shared_limit(&mut self) -> Part {
         let scanned = self.random_scan();
         let all = self.unlimited(scanned);
-        let [first, second] = self.readers(all);
-        let (first, other) = (self.unlimited(first), self.random_part(2));
+        self.read_twice(all, Self::unlimited)
+    }
+
+    /// The same with limits that are reached, which must have second copies.
+    #[cfg(test)]
+    pub fn case_of_a_shared_limit(random: &'a mut Random) -> Case {
+        let hazard = |builder: &mut Self| {
+            builder.case.weight = 1;
+            let [many, sure] = [40, 6].map(|count| builder.alike(count));
+            let some = builder.some_of(many, sure);
+            builder.read_twice(some, |_, mut part| {
+                part.rows.truncate(1);
+                let input = Box::new(part.relation);
+                Part { relation: Relation::Limit { input, skip: 0, fetch: Some(1) }, ..part }
+            })
+        };
+        Self::one_of(&[hazard], random)
+    }
+
+    fn read_twice(&mut self, shared: Part, limited: fn(&mut Self, Part) -> Part) -> Part {
+        let [first, second] = self.readers(shared);
+        let (first, other) = (limited(self, first), self.random_part(2));
         let second = self.random_join(second, other);
         self.union(first, second)
     }
 
     fn unlimited(&mut self, part: Part) -> Part {
-        self.case.has_limit = true;
         let input = Box::new(part.relation);
         Part { relation: Relation::Limit { input, skip: 0, fetch: Some(1 << 40) }, ..part }
     }

@@ -251,6 +251,7 @@ impl World {
             return;
         }
         self.troubles_left -= 1;
+        self.witnesses.iter_mut().for_each(|witness| witness.troubled = true);
         use Trouble::*;
         let troubles = [Crash, Crash, Pause, CutOff, CutFromCatalog, CutFromClients, CatalogDown];
         let trouble = *troubles.choose(&mut self.fate).unwrap_or(&Crash);
