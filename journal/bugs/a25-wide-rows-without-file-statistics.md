@@ -1,11 +1,20 @@
-# a25: without file statistics, a short join of wide rows misses the fifth promise (open)
+# a25: without file statistics, a short join of wide rows missed the fifth promise
 
 **How it showed.** With `file_statistics = off`, the freight join `13_wide_rows` had a regret of up to 1.73 under `too_small`, and of up
-to 1.69 on `2a11e0a` ([the runs](../cost-of-the-fixes.md)). It takes about 75 ms with true statistics. With the default settings no
-query was above 1.31.
+to 1.69 on `2a11e0a` ([the runs](../cost-of-the-fixes.md)). It takes about 75 ms with true statistics.
 
-**Cause.** Not traced.
+**Found by** the timing of all the fixes against `2a11e0a`.
 
-**Test.** `test_a25_…` in `tests/bugs/test_admitted.py`, with `-m long`. It is expected to fail, though chance can let it pass.
+**Cause.** No samples were taken of a query whose tables all had under 100,000 rows, however wide. So only the catalog said how many documents there
+were: one, where there were 346 of 140 KB each. They became the build side, and 47 MiB were written and broadcast in place of 1.4.
 
-**Tried.** Nothing yet.
+**Fix.** A query is also sampled if it has a table of over 16 MiB that the footers have not counted. A sample reads only keys and filters.
+`13_wide_rows` now has the same build side under all five lies. Its processor time was 0.87 to 0.97 of that with true statistics, against up to
+1.57 before, in five runs each on a busy machine.
+
+**Tests.** `test_a25_…` in `tests/bugs/test_pivots.py` counts bytes. The one in `test_admitted.py` counts time, and runs with `-m long`.
+
+**Cost.** One round of samples for such a query. None with the default settings.
+
+**Seen on the way.** The search for an order takes a column that only a join's condition reads to be 8 bytes wide. So it can build on a wide table
+with true statistics too.

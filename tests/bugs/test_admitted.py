@@ -182,7 +182,6 @@ def test_a24_short_queries_keep_the_fifth_promise_through_a_pause(tmp_path):
             assert ratio <= misestimates.PROMISE, name
 
 
-@known_issue("with file_statistics off, a short join of wide rows misses the fifth promise", False)
 @pytest.mark.long
 def test_a25_wide_rows_keep_the_fifth_promise_without_file_statistics(tmp_path):
     """It counts time, so it needs an idle machine."""

@@ -15,6 +15,7 @@ from benchmarks.hostile.cases import draw
 from harness.client import Client
 from harness.cluster import Cluster, wait_until
 from harness.scenes import attach_queries
+from harness.statistics import LIES, Statistics, only
 from tests.bugs import known_issue
 
 BLIND = {"sampling": "off", "file_statistics": "off"}
@@ -399,3 +400,22 @@ def test_a19_a_triangle_with_no_statistics_makes_no_more_paths_than_with_true_on
         blind = rows_of_joins()
         client.execute("ANALYZE")
         assert blind <= 1.5 * rows_of_joins()
+
+
+@pytest.mark.parametrize(
+    "lie",
+    [LIES["too_small"], only(documents=1e-3), only(claims=1e3)],
+    ids=["all", "wide", "narrow"],
+)
+def test_a25_a_few_wide_rows_are_not_moved_on_the_catalogs_word(tmp_path, lie):
+    tables = {
+        "documents": "SELECT i AS k, repeat(md5(i::text), 4000) AS body FROM range(300) t(i)",
+        "claims": "SELECT i AS k, left(md5(i::text), 6) AS word FROM range(60000) t(i)",
+    }
+    sql = "SELECT count(*), sum(strpos(body, word)) FROM documents JOIN claims USING (k)"
+    with running(tmp_path, workers=4, **tables) as (_, client):
+        Statistics(client, tables).set(lie)
+        result = client.run(sql, file_statistics="off")
+        assert result.rows == [(300, 300)]
+        # The documents have 38 MB.
+        assert result.record.bytes_shuffled + result.record.bytes_broadcast < 10e6

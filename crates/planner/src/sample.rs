@@ -10,7 +10,7 @@
 
 use std::ops::RangeInclusive;
 
-use pivotwell_protocol::{ColumnId, Layout, Sink, Size, StageId};
+use pivotwell_protocol::{Bytes, ColumnId, Layout, Sink, Size, StageId};
 
 use crate::checkpoint::{Projection, Trigger};
 use crate::graph::Graph;
@@ -27,6 +27,8 @@ const PLACES: usize = 8;
 const SMALL_TABLE: u64 = PLACES as u64 * ROWS_AT_A_PLACE;
 /// Where no scan is longer than this, a wrong plan costs less than the scouts would.
 const WORTH_SCOUTING: u64 = 100_000;
+/// Unless a table of a few wide rows is this large, and only the catalog says how many they are.
+const BYTES_WORTH_SCOUTING: Bytes = Bytes::mib(16);
 /// A scan is long if it has so many rows for each slot that one more round is little beside it.
 const LONG_SCAN_ROWS_A_SLOT: f64 = 200_000.0;
 const SLOTS_OF_A_LONG_SCAN: RangeInclusive<usize> = 4..=64;
@@ -97,7 +99,7 @@ impl Planner {
         let keys = joins.iter().flat_map(|join| &join.keys);
         let keys = keys.flat_map(|key| [key.probe, key.build]);
         let join_keys: Columns = keys.map(|column| self.facts.root(column)).collect();
-        if joins.is_empty() || scans.iter().all(|scan| rows_of(&*scan.extents) <= WORTH_SCOUTING) {
+        if joins.is_empty() || !scans.iter().any(|scan| self.is_worth_scouting(scan)) {
             return;
         }
         for scan in scans {
@@ -111,6 +113,12 @@ impl Planner {
                 self.launch_scout(scan, keys);
             }
         }
+    }
+
+    fn is_worth_scouting(&self, scan: &Scan) -> bool {
+        let bytes: Bytes = scan.extents.iter().map(|extent| extent.bytes).sum();
+        rows_of(&*scan.extents) > WORTH_SCOUTING
+            || bytes > BYTES_WORTH_SCOUTING && !self.facts.is_counted(scan.table)
     }
 
     fn launch_scout(&mut self, scan: Scan, keys: Vec<ColumnId>) {
