@@ -21,7 +21,7 @@ The promise compares a query under false statistics with the same query under tr
 **Nor are TPC-H 17 and 20.** Their figures compare a run with `sampling` and `file_statistics` off to one with both on. With both off on
 both sides, at scale 10, tables that were said to be 1,000 times too small or too large cost 0.84 to 1.18 times the processor time.
 
-**Review of the replaced test.** It has the same bound, five lies for one, and the comparison that promise A9 words. It is looser in that it no longer
-compares with `adaptive = off`, which is the part that failed. That loss is unchanged, and stays among the README's limits.
+**Review of the replaced test.** It has the same bound, five lies for one, and the comparison that promise A9 words. It was looser in that it no longer
+compared with `adaptive = off`, which is the part that failed. That comparison is back, unchanged, as the test of [a31](a31-a-rollup-in-a-lucky-order.md).
 
 The long test of 67 has not yet run to its end: each try was on a busy machine, and was stopped first.

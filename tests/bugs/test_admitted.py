@@ -154,6 +154,24 @@ def test_a19_tpcds_67_keeps_the_fifth_promise(tmp_path):
         assert max(false) <= 1.5 * true
 
 
+@known_issue("TPC-DS 67 takes twice as long as with a plan that does not adapt", strict=False)
+@pytest.mark.long
+def test_a31_tpcds_67_loses_little_by_adapting(tmp_path):
+    """It counts time, so it needs an idle machine."""
+    data, sql = datasets.dataset("tpcds", 3), datasets.queries("tpcds")["67"]
+    with (
+        Cluster(tmp_path, [data.folder], workers=4, slots=1, memory="2GiB") as cluster,
+        Database(cluster, data) as database,
+    ):
+
+        def seconds(**settings) -> float:
+            return statistics.median(database.check(sql, **settings).seconds for _ in range(5))
+
+        best = min(seconds(), seconds(adaptive="off"))
+        database.set_statistics(LIES["too_small"])
+        assert seconds() <= 1.5 * best
+
+
 @pytest.mark.long
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_the_fifth_promise_holds_while_a_worker_fails(tmp_path, fault):
