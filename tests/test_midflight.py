@@ -10,9 +10,10 @@ import pytest
 
 from harness import datasets, paths
 from harness.client import Result
-from harness.cluster import Cluster, wait_until
+from harness.cluster import Cluster, Node, wait_until
 from harness.database import Database
 from harness.statistics import only
+from harness.web import ask
 from tests.conftest import TABLES
 
 #: Nothing short of the explosion itself has the written order weighed again.
@@ -98,9 +99,13 @@ def shared(tmp_path_factory) -> Iterator[Database]:
 def damageable(shared) -> Iterator[Database]:
     """Its workers are as good as new after each test."""
     yield shared
-    for worker in shared.cluster.workers:
-        shared.cluster.restart(worker)
-    wait_for_workers(shared)
+    renew_workers(shared)
+
+
+def renew_workers(database: Database) -> None:
+    for worker in database.cluster.workers:
+        database.cluster.restart(worker)
+    wait_for_workers(database)
 
 
 def wait_for_workers(database: Database) -> None:
@@ -149,23 +154,19 @@ def test_the_order_changes_after_the_client_has_rows(damageable, fault):
     assert result.record.attempts_retried or not fault
 
 
-@pytest.mark.parametrize("fault", [None, "kill", "pause"])
-def test_the_strategy_changes_after_the_client_has_rows(damageable, fault):
-    """The workers are replaced in mid-stream by ones that have no room for the broadcast.
-
-    All of them, since any one may rightly be found slow, and get none of the last slices.
-    """
-    cluster = damageable.cluster
+def read_while_workers_shrink(database: Database, small: list[Node], fault: str | None) -> Result:
+    """Replaces workers in mid-stream by ones that have no room for the broadcast."""
+    cluster = database.cluster
     victim = cluster.workers[1]
 
     def replace_the_workers() -> None:
-        for small in cluster.workers:
-            command = small.command
+        for worker in small:
+            command = worker.command
             at = command.index("--memory") + 1
-            small.command = [*command[:at], "192MiB", *command[at + 1 :]]
-            cluster.restart(small)
-            small.command = command
-        wait_for_workers(damageable)
+            worker.command = [*command[:at], "192MiB", *command[at + 1 :]]
+            cluster.restart(worker)
+            worker.command = command
+        wait_for_workers(database)
         if fault:
             getattr(victim, fault)()
 
@@ -174,12 +175,46 @@ def test_the_strategy_changes_after_the_client_has_rows(damageable, fault):
         WHERE coalesce(length(n.note), 0) > 0 OR s.i = 1
     """
     result = read_with_a_break(
-        damageable, f"SELECT s.i, n.v, n.note || {PADDING} {rows}", replace_the_workers
+        database, f"SELECT s.i, n.v, n.note || {PADDING} {rows}", replace_the_workers
     )
     if fault:
         cluster.restart(victim)
-    assert_same_rows(damageable, result, f"SELECT s.i, n.v {rows}")
+    assert_same_rows(database, result, f"SELECT s.i, n.v {rows}")
+    return result
+
+
+def assert_refused_in_mid_stream(result: Result) -> None:
     (pivot,) = result.pivots("broadcast_to_shuffle")
     assert "refused" in pivot.reason
     assert 0 < pivot.rows_streamed < len(result.rows)
     assert pivot.slices_kept and pivot.slices_remaining
+
+
+@pytest.mark.parametrize("fault", [None, "kill", "pause"])
+def test_the_strategy_changes_after_the_client_has_rows(damageable, fault):
+    small = damageable.cluster.workers
+    assert_refused_in_mid_stream(read_while_workers_shrink(damageable, small, fault))
+
+
+def was_passed_over(database: Database, result: Result, worker: Node) -> bool:
+    """Whether the worker's last process has neither refused a slice of the result nor made one."""
+    path = f"/api/queries/{result.record.query_id}"
+    timeline = ask(database.cluster.addresses["http"], path).json["picture"]["timeline"]
+    faults = [it for it in timeline["faults"] if it["worker"] == worker.name]
+    replaced_at = min((it["at"] for it in faults), default=0)
+    last = max(stage["id"] for stage in timeline["stages"])
+    since = [it for it in timeline["attempts"] if it["began"] > replaced_at]
+    made = [(it["stage"], it["worker"]) for it in since if it["outcome"] == "committed"]
+    return (last, worker.name) not in made and not any("refused" in it["what"] for it in faults)
+
+
+@pytest.mark.parametrize("fault", [None, "kill", "pause"])
+def test_one_small_worker_among_large_ones_changes_the_strategy(damageable, fault):
+    """It may rightly be found slow, and get none of the last slices. Then it gets another query."""
+    small = damageable.cluster.workers[0]
+    for _ in range(20):
+        result = read_while_workers_shrink(damageable, [small], fault)
+        if result.pivots("broadcast_to_shuffle") or not was_passed_over(damageable, result, small):
+            break
+        renew_workers(damageable)
+    assert_refused_in_mid_stream(result)
