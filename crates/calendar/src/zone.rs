@@ -1,5 +1,7 @@
 //! Time zones. Their rules are compiled into the program, so that all nodes agree on them.
 
+mod seasons;
+
 use std::collections::HashMap;
 use std::sync::OnceLock;
 
@@ -7,6 +9,7 @@ use chrono::{DateTime, Offset, TimeZone};
 use chrono_tz::{TZ_VARIANTS, Tz, TzOffset};
 use pivotwell_protocol::{Error, Result, SqlState};
 
+use self::seasons::Seasons;
 use crate::civil::{Civil, DAY, HOUR, MINUTE, SECOND, new_year, weekday};
 use crate::print;
 
@@ -44,6 +47,7 @@ enum Rules {
     /// Microseconds east of Greenwich.
     Fixed(i64),
     Named(Tz),
+    Seasonal(Seasons),
 }
 
 impl Default for Zone {
@@ -82,7 +86,11 @@ impl Zone {
 
     /// The zone of `AT TIME ZONE` or of a timestamp's text, where an abbreviation comes first.
     pub fn find(text: &str) -> Result<Self> {
-        Self::abbreviated(text).or_else(|| Self::named(text)).ok_or_else(|| {
+        let seasonal = || {
+            let rules = Rules::Seasonal(Seasons::read(text)?);
+            Some(Self { name: text.to_uppercase().into(), rules })
+        };
+        Self::abbreviated(text).or_else(|| Self::named(text)).or_else(seasonal).ok_or_else(|| {
             let message = format!("time zone \"{text}\" not recognized");
             Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
         })
@@ -137,6 +145,7 @@ impl Zone {
         match self.rules {
             Rules::Fixed(offset) => offset,
             Rules::Named(tz) => i64::from(rule_at(tz, instant).fix().local_minus_utc()) * SECOND,
+            Rules::Seasonal(seasons) => seasons.offset_at(instant),
         }
     }
 
