@@ -1,10 +1,12 @@
-# k64: the parameter of `json_typeof` is described as `text` (open)
+# k64: the parameter of `json_typeof` was described as `text`
 
-**How it showed.** The fuzzer of parameters found that PostgreSQL describes it as `json`. The answer for a bound text is right,
-and `jsonb_typeof` is described rightly.
+**How it showed.** PostgreSQL describes it as `json`. The answer for a bound text was right.
 
-**Cause.** Not looked for.
+**Found by** the fuzzer of parameters.
 
-**Test.** `test_k64_…` in `tests/bugs/test_parameters.py`, expected to fail.
+**Cause.** A constant or a parameter is cast to `json` where a function of JSON is respelled. `json_typeof` is the only one that needs
+no other spelling, so it was passed over.
 
-**Tried.** Nothing yet.
+**Fix.** It goes the same way as the others, in `syntax/macros.rs`.
+
+**Test.** `test_k64_…` in `tests/bugs/test_parameters.py`.

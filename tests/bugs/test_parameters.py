@@ -451,7 +451,6 @@ def test_k63_two_rare_operands_are_taken(both, sql, value):
     assert ours == expected
 
 
-@known_issue("the parameter of json_typeof is described as text, not as json")
 def test_k64_json_typeof_asks_for_json(both):
     for connection in both:
         connection.pgconn.prepare(b"", b"SELECT json_typeof($1)")

@@ -178,7 +178,7 @@ fn function_call(function: &mut Function) -> Result<Option<Expr>> {
         ("percentile_cont" | "percentile_disc", _) => {
             each_fraction(function, name == "percentile_cont")
         }
-        _ if name != written => Ok(Some(call(&name, args(list)))),
+        _ if name != written || name == "json_typeof" => Ok(Some(call(&name, args(list)))),
         _ => Ok(None),
     }
 }
