@@ -81,7 +81,7 @@ pub use self::sorting::{
     INTERPOLATE, PERCENTILE_RANK, SORT_LIST, SORT_RECORDS, WITHOUT_REPEATS, check_fraction,
     direction, directions,
 };
-pub use self::stock::{stock_roles, with_decimals};
+pub use self::stock::{stock_roles, with_all_types};
 pub use self::strings::OVERLAY;
 pub use self::text::{AT_LEAST_ZERO, quote_name};
 use crate::error::raise;

@@ -36,7 +36,7 @@ static TEMPLATE: LazyLock<SessionState> = LazyLock::new(|| {
     totals.retain(|stock| aggregates::all().all(|own| own.name() != stock.name()));
     totals.extend(aggregates::all());
     for function in builder.scalar_functions().get_or_insert_default() {
-        *function = size::guard(&functions::with_decimals(function));
+        *function = size::guard(&functions::with_all_types(function));
     }
     // Predicates are where they belong already, and this rule confuses columns of the same name.
     let rules = PhysicalOptimizer::new()

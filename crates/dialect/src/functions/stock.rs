@@ -1,7 +1,7 @@
-//! DataFusion's functions that refuse decimals where SQL has them.
+//! Functions whose arguments DataFusion's planner refuses, where SQL takes them.
 //!
-//! Its planner finds no type for a list of decimals and an item of another scale, nor for a series of
-//! decimals. Typing does, so these need only pass as a plan is written.
+//! It finds no type for a list of decimals and an item of another scale, nor for a series of decimals, and
+//! cannot print a row, a document or a UUID. Typing does, so these need only pass as a plan is written.
 
 use std::sync::Arc;
 
@@ -13,9 +13,10 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 
-use super::{PROVISIONAL_NUMERIC, item_type};
+use super::{PROVISIONAL_NUMERIC, TEXT, is_printed, item_type};
 
 const SERIES: &str = "generate_series";
+const PRINTING: [&str; 3] = ["concat", "concat_ws", "format"];
 
 /// Which arguments are lists (`L`) and items (`i`) of one item type.
 pub fn stock_roles(function: &str) -> &'static str {
@@ -33,23 +34,33 @@ pub fn stock_roles(function: &str) -> &'static str {
     }
 }
 
-pub fn with_decimals(stock: &Arc<ScalarUDF>) -> Arc<ScalarUDF> {
-    if stock_roles(stock.name()).len() < 2 && stock.name() != SERIES {
+pub fn with_all_types(stock: &Arc<ScalarUDF>) -> Arc<ScalarUDF> {
+    if stock_roles(stock.name()).len() < 2
+        && stock.name() != SERIES
+        && !PRINTING.contains(&stock.name())
+    {
         return stock.clone();
     }
     let signature = Signature::user_defined(stock.signature().volatility);
-    Arc::new(ScalarUDF::new_from_impl(WithDecimals { stock: stock.clone(), signature }))
+    Arc::new(ScalarUDF::new_from_impl(WithAllTypes { stock: stock.clone(), signature }))
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct WithDecimals {
+struct WithAllTypes {
     stock: Arc<ScalarUDF>,
     signature: Signature,
 }
 
-impl WithDecimals {
-    fn is_decimal_series(&self, bounds: &[DataType]) -> bool {
-        self.name() == SERIES && bounds.iter().any(DataType::is_decimal)
+impl WithAllTypes {
+    /// The type of the result, if these arguments pass as they are.
+    fn provisional(&self, types: &[DataType]) -> Option<DataType> {
+        match self.name() {
+            SERIES if types.iter().any(DataType::is_decimal) => {
+                Some(DataType::new_list(PROVISIONAL_NUMERIC, true))
+            }
+            name if PRINTING.contains(&name) && types.iter().any(is_printed) => Some(TEXT),
+            _ => None,
+        }
     }
 
     /// With one type for all items, if they are numbers and some are decimals.
@@ -79,7 +90,7 @@ impl WithDecimals {
     }
 }
 
-impl ScalarUDFImpl for WithDecimals {
+impl ScalarUDFImpl for WithAllTypes {
     fn name(&self) -> &str {
         self.stock.name()
     }
@@ -93,7 +104,7 @@ impl ScalarUDFImpl for WithDecimals {
     }
 
     fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
-        if self.is_decimal_series(types) {
+        if self.provisional(types).is_some() {
             return Ok(types.to_vec());
         }
         self.as_stock(types).or_else(|refusal| self.as_stock(&self.alike(types).ok_or(refusal)?))
@@ -105,9 +116,8 @@ impl ScalarUDFImpl for WithDecimals {
 
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
         let types: Vec<_> = call.arg_fields.iter().map(|it| it.data_type().clone()).collect();
-        if self.is_decimal_series(&types) {
-            let list = DataType::new_list(PROVISIONAL_NUMERIC, true);
-            return Ok(Field::new(SERIES, list, true).into());
+        if let Some(result) = self.provisional(&types) {
+            return Ok(Field::new(self.name(), result, true).into());
         }
         self.stock.return_field_from_args(call)
     }
