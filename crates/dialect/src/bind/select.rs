@@ -98,15 +98,14 @@ impl Binder<'_> {
                 None | Some(Distinct::All) => Distinctness::None,
                 Some(Distinct::Distinct) => Distinctness::Rows,
                 Some(Distinct::On(keys)) => {
-                    let keys = keys.into_iter().map(|key| binder.key(key, "DISTINCT ON"));
+                    let keys = keys.into_iter().map(|key| binder.sort_key(key, "DISTINCT ON"));
                     Distinctness::On(keys.collect::<Result<_>>()?)
                 }
             };
             let order_by =
                 clauses.order_by.into_iter().map(|OrderByExpr { expr, options, .. }| {
                     let ascends = options.asc.unwrap_or(true);
-                    let key = binder.key(expr, "ORDER BY")?;
-                    let key = super::kinds::sort_key(key, &binder.own_scope()?.schema);
+                    let key = binder.sort_key(expr, "ORDER BY")?;
                     Ok(key.sort(ascends, options.nulls_first.unwrap_or(!ascends)))
                 });
             let order_by = order_by.collect::<Result<_>>()?;
@@ -247,6 +246,11 @@ impl Binder<'_> {
             _ => None,
         };
         item.cloned().map_or_else(|| self.expr(written), Ok)
+    }
+
+    fn sort_key(&mut self, written: ast::Expr, clause: &str) -> Result<Expr> {
+        let key = self.key(written, clause)?;
+        Ok(super::kinds::sort_key(key, &self.own_scope()?.schema))
     }
 
     /// A key of `GROUP BY`, or grouping sets. Here a column of `FROM` comes before an item.
