@@ -562,7 +562,7 @@ pub fn drawn_group(written: &Function) -> Option<Expr> {
 /// An aggregate of the values of `WITHIN GROUP` that are not NULL.
 fn over_known(aggregate: &str, written: &Function) -> Expr {
     let value = &written.within_group[0].expr;
-    let known = Expr::IsNotNull(Box::new(value.clone()));
+    let known = Expr::IsDistinctFrom(value.clone().into(), Expr::value(Value::Null).into());
     let filter = written
         .filter
         .iter()

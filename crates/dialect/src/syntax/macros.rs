@@ -168,8 +168,8 @@ fn function_call(function: &mut Function) -> Result<Option<Expr>> {
         ("make_interval", _) => super::time::make_interval(list).map(Some),
         _ if !is_plain => Ok(None),
         (_, Some(body)) => fill(body, &args(list)).map(Some),
-        ("num_nulls", _) => sum("CAST($1 IS NULL AS int)", args(list)),
-        ("num_nonnulls", _) => sum("CAST(NOT $1 IS NULL AS int)", args(list)),
+        ("num_nulls", _) => sum("CAST($1 IS NOT DISTINCT FROM NULL AS int)", args(list)),
+        ("num_nonnulls", _) => sum("CAST($1 IS DISTINCT FROM NULL AS int)", args(list)),
         ("json_extract_path" | "json_extract_path_text", _) if list.len() > 1 => {
             let mut document = args(list);
             let path = Expr::Array(Array { elem: document.split_off(1), named: true });

@@ -351,6 +351,9 @@ pub fn binary(mut left: Expr, op: Operator, mut right: Expr, schema: &DFSchema) 
     let (left, right) = match op {
         _ if op.is_logic_operator() => (boolean(left, schema)?, boolean(right, schema)?),
         _ if op.is_numerical_operators() => return arithmetic(left, op, right, schema),
+        // It takes any type, and a row of NULLs is a value to it.
+        Operator::IsDistinctFrom if text::is_null(&right) => return Ok(left.is_not_null()),
+        Operator::IsNotDistinctFrom if text::is_null(&right) => return Ok(left.is_null()),
         _ if is_comparison(op) => {
             text::unpad_constants(&mut [&mut left, &mut right], schema);
             compare(left, schema, op, right, schema)?

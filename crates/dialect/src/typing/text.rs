@@ -204,7 +204,7 @@ pub fn unnested(plan: LogicalPlan) -> Result<LogicalPlan> {
     if values == columns(&node.schema) { Ok(plan) } else { project(plan, values) }
 }
 
-fn is_null(value: &Expr) -> bool {
+pub fn is_null(value: &Expr) -> bool {
     value.as_literal().is_some_and(ScalarValue::is_null)
 }
 
