@@ -1,9 +1,17 @@
-# q115: a stored `name[]` is not cut (open)
+# q115: a stored `name[]` was not cut
 
-**How it showed.** An item of 70 letters was stored whole. PostgreSQL keeps 63.
+**How it showed.** An item of 70 letters was stored whole. PostgreSQL keeps 63. So it was with `"char"[]`, and with a cast of any array
+that was not written out.
 
-**Cause.** A column of arrays of `name` is one of `text`, without the mark of [q95](q95-casts-to-name-and-char.md).
+**Found by** a reading of `docs/dialect.md`, which admitted what the fix of [q95](q95-casts-to-name-and-char.md) had left.
 
-**Test.** `test_q115_…` in `tests/bugs/test_statements.py`, expected to fail.
+**Cause.** A column of arrays of `name` was one of `text`, without q95's mark.
 
-**Tried.** Nothing yet.
+**Fix.** The same mark on an array is of its items. A cast and an `INSERT` convert each item, and `ARRAY`, `array_agg`, subscripts,
+`unnest` and `coalesce` hand the mark on.
+
+**Tried.** A second mark that only `INSERT` read. Then `CREATE TABLE AS` of `ARRAY[n]` still made a column of `text[]`.
+
+**Test.** `test_q115_…` in `tests/bugs/test_statements.py`.
+
+**Cost.** A new column of these types has the mark in the catalog. One that an earlier version made is a `text[]`, since nothing tells them apart.

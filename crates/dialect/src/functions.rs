@@ -59,7 +59,9 @@ pub use self::conversion::{TO_TEXT, float_text, prints_differently};
 pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS};
 pub use self::deferred::{Attempt, CHECKED};
 pub use self::json::{JSON_SCALAR, Json, TO_JSON};
-pub use self::kinds::{ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, BYTE_NUMBER, ITEMS, Kind, OF_KIND};
+pub use self::kinds::{
+    ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, BYTE_NUMBER, ITEMS, ITEMS_OF_KIND, Kind, OF_KIND,
+};
 pub use self::math::{of_decimals, of_double, rounded_type};
 pub use self::number::{
     NUMERIC_SERIES, Number, Numbers, PROVISIONAL_NUMERIC, RANGE_KEY, STATED_SCALE,

@@ -11,7 +11,7 @@ use pivotwell_protocol::Error;
 
 use crate::error::raise;
 use crate::functions::{
-    ANY_ITEM, ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, BYTE_NUMBER, ITEM, ITEMS, Kind, LISTS,
+    ANY_ITEM, ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, BYTE_NUMBER, INCLUDES, ITEM, ITEMS, Kind, LISTS,
     NAMED_CAST, OF_KIND, TEXT, UNTYPED, item_type,
 };
 use crate::session::scalar_function;
@@ -50,10 +50,20 @@ fn marked_as<'e>(value: &'e Expr, name: &str) -> Option<&'e Expr> {
 }
 
 fn kind_of(value: &Expr, row: &DFSchema) -> Option<Kind> {
-    match value {
+    let kind = match value {
         Expr::Column(column) => Kind::of(row.field_from_column(column).ok()?),
         Expr::OuterReferenceColumn(field, _) => Kind::of(field),
         other => Kind::called(mark_of(other)?.1),
+    }?;
+    // No file has lists of lists of names, so these are an array.
+    let is_array = kind.cast().is_some() && Kind::Array.suits(&value.get_type(row).ok()?);
+    Some(if is_array { Kind::Array } else { kind })
+}
+
+fn constant_in(operand: &Expr) -> Option<&Expr> {
+    match operand {
+        Expr::ScalarFunction(call) if call.func == *UNTYPED => constant_in(&call.args[0]),
+        other => other.as_literal().map(|_| other),
     }
 }
 
@@ -187,14 +197,24 @@ impl Kinds<'_> {
         expr
     }
 
-    /// An operand is a `name` or a `"char"`. So is a quoted constant that it is compared with.
+    /// An operand is a `name` or a `"char"`, or an array of them. So is a quoted constant that it meets.
     fn of_text(&self, expr: Expr, kind: Kind) -> Result<Expr> {
+        let is_list = |it: &Expr| it.get_type(self.row).is_ok_and(|own| item_type(&own).is_some());
+        let mut operands = vec![];
+        expr.apply_children(|operand| {
+            operands.push(operand.clone());
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        let meets_array = name_of(&expr) != "make_array" && operands.iter().any(is_list);
         let read = |operand: Expr| {
-            Ok(match kind.cast().filter(|_| is_quoted(&operand)) {
-                Some(cast) => Transformed::yes(cast.call(vec![operand])),
+            Ok(match constant_in(&operand).filter(|it| is_quoted(it)) {
+                Some(quoted) => Transformed::yes(kind.convert(quoted.clone(), meets_array)),
                 None => Transformed::no(operand),
             })
         };
+        let is_alike = |it: &Expr| self.is(it, kind) || constant_in(it).is_some();
+        let takes_first = matches!(expr, Expr::Unnest(_))
+            || matches!(name_of(&expr), "array_agg" | "array_item" | "array_part");
         Ok(match expr {
             Expr::Cast(node)
                 if kind == Kind::Byte && *node.field.data_type() == DataType::Int32 =>
@@ -205,6 +225,22 @@ impl Kinds<'_> {
             Expr::Cast(_) => NAMED_CAST.call(vec![expr]),
             Expr::BinaryExpr(ref pair) if is_comparison(pair.op) => expr.map_children(read)?.data,
             Expr::InList(_) | Expr::Between(_) => expr.map_children(read)?.data,
+            Expr::ScalarFunction(mut call)
+                if call.func == *ANY_ITEM && is_quoted(&call.args[1]) =>
+            {
+                call.args[1] = kind.convert(std::mem::take(&mut call.args[1]), false);
+                Expr::ScalarFunction(call)
+            }
+            _ if name_of(&expr) == INCLUDES.name() => expr.map_children(read)?.data,
+            _ if takes_first && self.is(&operands[0], kind) => mark(expr, kind.name()),
+            _ if matches!(name_of(&expr), "make_array" | "coalesce")
+                && operands.iter().all(is_alike) =>
+            {
+                self.marked_if_suited(expr.map_children(read)?.data, kind)
+            }
+            _ if matches!(name_of(&expr), "make_array" | "array_agg") => {
+                self.marked_if_suited(expr, Kind::Array)
+            }
             other => other,
         })
     }

@@ -3,21 +3,33 @@
 use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{
-    Array, AsArray, Int32Array, Int64Array, StringViewArray, StructArray,
+    Array, ArrayRef, AsArray, Int32Array, Int64Array, ListArray, StringViewArray, StructArray,
 };
 use datafusion::arrow::datatypes::{DataType, Field, Fields};
-use datafusion::logical_expr::ScalarUDF;
+use datafusion::common::Result;
+use datafusion::logical_expr::{Expr, ScalarUDF, lit};
 use pivotwell_protocol::SqlState;
 
 use super::arguments::{BYTES, INTEGER, TEXT, strictly};
-use super::arrays::{extents, flattened, item_type};
-use super::{Function, as_given, define, failure, print};
+use super::arrays::{as_list, extents, flattened, item_type};
+use super::text::text_list;
+use super::{Function, as_given, converted, define, evaluate, failure, print};
+use crate::local_time::innermost;
 
 const KIND: &str = "pivotwell.kind";
 const OFFSET: &str = "pivotwell.utc_offset";
 
-pub const ALL: [&Function; 8] =
-    [&OF_KIND, &ITEMS, &ARRAY_ORDER, &BITS_TEXT, &BITS_NUMBER, &TO_NAME, &TO_BYTE, &BYTE_NUMBER];
+pub const ALL: [&Function; 9] = [
+    &OF_KIND,
+    &ITEMS,
+    &ARRAY_ORDER,
+    &BITS_TEXT,
+    &BITS_NUMBER,
+    &TO_NAME,
+    &TO_BYTE,
+    &BYTE_NUMBER,
+    &ITEMS_OF_KIND,
+];
 
 const LONGEST_NAME: usize = 63;
 
@@ -29,7 +41,7 @@ pub enum Kind {
     Bits,
     /// `current_time`: a `time` in the session's zone.
     ZonedTime,
-    /// `name`: a text of at most 63 bytes.
+    /// `name`: a text of at most 63 bytes. On an array, this mark and the next are of its items.
     Name,
     /// `"char"`: one byte, held as the text that it is printed as.
     Byte,
@@ -58,7 +70,7 @@ impl Kind {
             Self::Array => item_type(data_type).and_then(item_type).is_some(),
             Self::Bits => super::is_bytea(data_type),
             Self::ZonedTime => matches!(data_type, DataType::Time32(_) | DataType::Time64(_)),
-            Self::Name | Self::Byte => data_type.is_string(),
+            Self::Name | Self::Byte => innermost(data_type).is_string(),
         }
     }
 
@@ -68,6 +80,15 @@ impl Kind {
             Self::Name => Some(&TO_NAME),
             Self::Byte => Some(&TO_BYTE),
             Self::Array | Self::Bits | Self::ZonedTime => None,
+        }
+    }
+
+    /// Makes a text one of this kind, or each item of an array.
+    pub fn convert(self, value: Expr, is_array: bool) -> Expr {
+        match self.cast() {
+            Some(_) if is_array => ITEMS_OF_KIND.call(vec![value, lit(self.name())]),
+            Some(cast) => cast.call(vec![value]),
+            None => value,
         }
     }
 
@@ -212,6 +233,34 @@ static TO_BYTE: Function = LazyLock::new(|| {
         },
     )
 });
+
+/// `__items_of_kind(array, name)` casts each item to a `name` or a `"char"`. It also takes an array's text.
+pub static ITEMS_OF_KIND: Function = LazyLock::new(|| {
+    let accepts = |types: &[DataType]| {
+        let array = types.first().filter(|it| item_type(it).is_some());
+        Some(vec![array.cloned().unwrap_or(TEXT), TEXT])
+    };
+    let returns = |types: &[DataType]| {
+        let inner =
+            std::iter::successors(item_type(&types[0]).and_then(item_type), |it| item_type(it));
+        Ok(inner.fold(text_list(), |list, _| DataType::new_list(list, true)))
+    };
+    define("__items_of_kind", accepts, returns, |args, to| {
+        let kind = args[1].as_string_view().iter().next().flatten().and_then(Kind::called);
+        let cast = kind.and_then(Kind::cast).unwrap_or(&TO_NAME);
+        match item_type(args[0].data_type()) {
+            Some(_) => cast_items(&args[0], cast, to),
+            None => cast_items(&converted(&args[0], to)?, cast, to),
+        }
+    })
+});
+
+fn cast_items(values: &ArrayRef, cast: &ScalarUDF, to: &DataType) -> Result<ArrayRef> {
+    let DataType::List(item) = to else { return evaluate(values, |it| cast.call(vec![it])) };
+    let (_, offsets, items, nulls) = as_list(values)?.into_parts();
+    let items = cast_items(&items, cast, item.data_type())?;
+    Ok(Arc::new(ListArray::try_new(item.clone(), offsets, items, nulls)?))
+}
 
 pub static BYTE_NUMBER: Function = LazyLock::new(|| {
     define(

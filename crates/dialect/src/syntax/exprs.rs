@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::parser::CreateExternalTable;
 use datafusion::sql::sqlparser::ast::{
-    AccessExpr, Array, ArrayElemTypeDef, BinaryOperator, CastKind, CharacterLength, DataType,
+    AccessExpr, ArrayElemTypeDef, BinaryOperator, CastKind, CharacterLength, DataType,
     ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
     FunctionArgumentList, FunctionArguments, Ident, IntervalFields, ObjectName, TimezoneInfo,
     TypedString, UnaryOperator, Value, visit_expressions, visit_expressions_mut,
@@ -15,8 +15,8 @@ use super::hooks::{is_decimal, precision_and_scale};
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
 use crate::functions::{
-    FIT_DIGITS, INTERPOLATE, Kind, LISTS, NAMED_CAST, Number, OF_KIND, PERCENTILE_RANK,
-    PROVISIONAL, SORT_LIST, TO_CHARACTER, TO_NUMERIC, TO_VARYING, UNTYPED,
+    FIT_DIGITS, INTERPOLATE, ITEMS_OF_KIND, Kind, LISTS, NAMED_CAST, Number, OF_KIND,
+    PERCENTILE_RANK, PROVISIONAL, SORT_LIST, TO_CHARACTER, TO_NUMERIC, TO_VARYING, UNTYPED,
 };
 use crate::names::folded;
 use crate::parse::take;
@@ -322,11 +322,14 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
             of_kind(call(function, vec![value]), kind)
         }
         DataType::Array(ArrayElemTypeDef::SquareBracket(ref item, _))
-            if let (Some((_, function)), Expr::Array(written)) = (text_kind(item), &value)
-                && !written.elem.iter().any(is_list) =>
+            if let Some(kind) = kind_of_items(item) =>
         {
-            let elem = written.elem.iter().map(|it| call(function, vec![it.clone()])).collect();
-            cast(Expr::Array(Array { elem, named: true }), data_type)
+            // A text has as many dimensions as its type says.
+            let is_read = matches!(value, Expr::Value(_))
+                || matches!(**item, DataType::Array(_)) && !matches!(value, Expr::Array(_));
+            let value = if is_read { cast(value, data_type.clone()) } else { value };
+            let name = Expr::value(Value::SingleQuotedString(kind.name().into()));
+            of_kind(cast(call(ITEMS_OF_KIND.name(), vec![value, name]), data_type), kind)
         }
         long if has_over_38_digits(&long) => call(PROVISIONAL.name(), vec![cast(value, long)]),
         other => cast(value, other),
@@ -403,6 +406,14 @@ fn text_kind(data_type: &DataType) -> Option<(Kind, &'static str)> {
     let DataType::Custom(name, _) = data_type else { return None };
     let kind = Kind::called(&folded(name.0.last()?.as_ident()?))?;
     Some((kind, kind.cast()?.name()))
+}
+
+/// Of such a type, or of an array of it.
+fn kind_of_items(written: &DataType) -> Option<Kind> {
+    match written {
+        DataType::Array(ArrayElemTypeDef::SquareBracket(item, _)) => kind_of_items(item),
+        other => text_kind(other).map(|(kind, _)| kind),
+    }
 }
 
 fn cut_short(function: &str, value: Expr, length: u64) -> Expr {

@@ -289,8 +289,9 @@ impl Insertion {
                 let value = if is_alike { value } else { cast(value, wanted.clone()) };
                 TO_CHARACTER.call(vec![value, lit(0_i64)])
             }
-            _ if let Some(to_kind) = Kind::of(self.field(position)).and_then(Kind::cast) => {
-                to_kind.call(vec![written_cast(value, wanted.clone())])
+            _ if let Some(kind @ (Kind::Name | Kind::Byte)) = Kind::of(self.field(position)) => {
+                let texts = written_cast(value, wanted.clone());
+                cast(kind.convert(texts, wanted.is_nested()), wanted.clone())
             }
             Rounding::To(decimals) if wanted.is_temporal() => {
                 rounded_time(cast(value, wanted.clone()), decimals).map_err(to_error)?
