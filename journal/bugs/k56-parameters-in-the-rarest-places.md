@@ -8,7 +8,7 @@ This is what k45 left.
 **Cause.** DataFusion's planner refuses an operand of no type there, be it a placeholder or NULL, before our typing sees it.
 
 **Fix.** Where PostgreSQL prefers one type, the placeholder is cast to it before the query is typed. `array_cat` with a constant
-is spelled `||`, and so takes a quoted one too. A NULL beside `||` is a text. `jsonb || $1` is refused, as it is with a constant.
+is spelled `||`, and so takes a quoted one too. A NULL beside `||` is a text. `jsonb || $1` was refused, as it was with a constant, until k63.
 
 **Tests.** `test_k56_…` in `tests/bugs/test_parameters.py`.
 

@@ -1,10 +1,13 @@
-# k63: `jsonb || $1` and the zone `24 hours` are refused (open)
+# k63: `jsonb || $1` and the zone `24 hours` were refused
 
-**How it showed.** The fuzzer of parameters found both. They are refused with constants too, as 42804 and 22023. PostgreSQL joins
-the two documents, and reads the text as a zone.
+**How it showed.** Both were refused with constants too, as 42804 and 22023. PostgreSQL joins the two documents, and reads the text as a zone.
 
-**Cause.** There is no `||` of `jsonb`, and the reader of zones does not know that form.
+**Found by** the fuzzer of parameters.
 
-**Test.** `test_k63_…` in `tests/bugs/test_parameters.py`, expected to fail.
+**Cause.** There was no `||` of `jsonb`. And `24 hours` is no interval there: it is a POSIX zone 24 hours west, whose summer time is
+called ` hours`. We knew no POSIX zone with a summer time.
 
-**Tried.** Nothing yet.
+**Fix.** `||` merges two objects, and makes an array of any other two documents. `calendar/src/zone/seasons.rs` reads such zones, with
+their own rules or with PostgreSQL's default. A session's zone still cannot be one, since no Arrow client could be told of it.
+
+**Test.** `test_k63_…` in `tests/bugs/test_parameters.py`.

@@ -223,9 +223,10 @@ def test_k56_a_null_of_no_type_can_be_appended(both, sql):
 
 
 def test_k56_a_parameter_is_not_appended_to_jsonb_as_text(both):
-    link = both[0].pgconn
-    link.prepare(b"", b"SELECT '[1]'::jsonb || $1")
-    assert link.describe_prepared(b"").error_message
+    for connection in both:
+        connection.pgconn.prepare(b"", b"SELECT '[1]'::jsonb || $1")
+    ours, expected = (it.pgconn.describe_prepared(b"") for it in both)
+    assert (ours.param_type(0), ours.ftype(0)) == (expected.param_type(0), expected.ftype(0))
 
 
 def test_k57_an_array_of_two_dimensions_can_be_bound(both):
@@ -440,11 +441,22 @@ def test_k62_every_value_of_postgres_can_be_stored(both, kind, value):
     assert ours == expected
 
 
-@known_issue("jsonb || jsonb is refused, and so is the text '24 hours' as a time zone")
+IN_EACH_SEASON = "SELECT (day + n + time '2:30') AT TIME ZONE %s FROM r, generate_series(0, 800) n"
+
+
 @pytest.mark.parametrize(
     "sql, value",
-    [("SELECT '[1]'::jsonb || %s", "[2]"), ("SELECT at AT TIME ZONE %s FROM r", "24 hours")],
-    ids=["jsonb", "zone"],
+    [
+        ("SELECT '[1]'::jsonb || %s", "[2]"),
+        ("""SELECT %s || '{"a": 1, "bb": 2}'::jsonb""", '{"bb": [3], "c": null}'),
+        ("SELECT id::text::jsonb || '{}'::jsonb || %s FROM r", "[[]]"),
+        ("SELECT x || x FROM (SELECT '1' AS x UNION SELECT %s::jsonb) z", "{}"),
+        ("SELECT at AT TIME ZONE %s FROM r", "24 hours"),
+        (IN_EACH_SEASON, "CET-1CEST,M3.5.0,M10.5.0/3"),
+        (IN_EACH_SEASON, "<+10>-10<+11>,J280,90/25"),
+        (IN_EACH_SEASON, "AAA3BBB1"),
+    ],
+    ids=["jsonb", "objects", "scalars", "united", "zone", "rules", "southern", "offsets"],
 )
 def test_k63_two_rare_operands_are_taken(both, sql, value):
     ours, expected = (it.execute(f"{sql} ORDER BY 1", [value]).fetchall() for it in both)

@@ -58,7 +58,7 @@ pub use self::constraints::{CHECK_UNIQUE, FIT_DIGITS, FIT_LENGTH, FIT_SCALE};
 pub use self::conversion::{TO_TEXT, float_text, prints_differently};
 pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS};
 pub use self::deferred::{Attempt, CHECKED};
-pub use self::json::{JSON_SCALAR, Json, TO_JSON};
+pub use self::json::{JSON_JOINED, JSON_SCALAR, Json, TO_JSON};
 pub use self::kinds::{
     ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, BYTE_NUMBER, ITEMS, ITEMS_OF_KIND, Kind, OF_KIND,
 };

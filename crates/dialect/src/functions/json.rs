@@ -24,8 +24,18 @@ use super::text::{invalid, text_list};
 use super::{Accepts, Function, Kernel, define};
 use crate::error::raise;
 
-pub const ALL: [&Function; 9] =
-    [&TO_JSON, &JSON_SCALAR, &MEMBER, &PATH, &AS_TEXT, &TYPE_OF, &ELEMENTS, &ELEMENTS_TEXT, &KEYS];
+pub const ALL: [&Function; 10] = [
+    &TO_JSON,
+    &JSON_SCALAR,
+    &JSON_JOINED,
+    &MEMBER,
+    &PATH,
+    &AS_TEXT,
+    &TYPE_OF,
+    &ELEMENTS,
+    &ELEMENTS_TEXT,
+    &KEYS,
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Json {
@@ -116,6 +126,18 @@ pub static JSON_SCALAR: Function = LazyLock::new(|| {
             })
         },
     )
+});
+
+/// `||` of two `jsonb`s.
+pub static JSON_JOINED: Function = LazyLock::new(|| {
+    let accepts = |_: &[DataType]| Some(vec![Json::Binary.data_type(); 2]);
+    define("__json_joined", accepts, same_kind, |args, to| {
+        let texts = [json_texts(&args[0])?, json_texts(&args[1])?];
+        let joined = strictly::<StringViewArray, _>(&texts, |row| {
+            binary::joined([parse(row.text(0))?, parse(row.text(1))?]).map(Some)
+        });
+        documents(joined?, to)
+    })
 });
 
 /// `->`. Text names a member of an object, and a number an element of an array.

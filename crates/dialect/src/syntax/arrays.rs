@@ -2,7 +2,6 @@
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::functions_nested::expr_fn::make_array;
 use datafusion::logical_expr::planner::{PlannerResult, RawBinaryExpr, RawFieldAccessExpr};
 use datafusion::logical_expr::{self as planned, ExprSchemable, GetFieldAccess, Operator};
@@ -11,7 +10,8 @@ use pivotwell_protocol::Error;
 
 use super::exprs::call;
 use crate::functions::{
-    ANY_ITEM, CONCATENATION, INCLUDES, ITEM, Json, SLICE, TEXT, UNTYPED, is_printed, item_type,
+    ANY_ITEM, CONCATENATION, INCLUDES, ITEM, JSON_JOINED, Json, SLICE, TEXT, UNTYPED, is_printed,
+    item_type,
 };
 use crate::parse::take;
 
@@ -134,12 +134,12 @@ pub fn operator(pair: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<
         BinaryOperator::StringConcat if has_list && left_type == right_type => {
             CONCATENATION.call(vec![left, right])
         }
-        // Only parameters are typed with placeholders. This one is `jsonb`, and not a text to append.
         BinaryOperator::StringConcat
-            if [&left, &right].iter().any(|it| matches!(it, planned::Expr::Placeholder(_)))
-                && types.iter().any(|it| Json::of(it) == Some(Json::Binary)) =>
+            if types.iter().any(|it| Json::of(it) == Some(Json::Binary))
+                && types.iter().all(|it| it.is_null() || Json::of(it) == Some(Json::Binary)) =>
         {
-            coalesce(vec![left, right])
+            let document = |operand| planned::cast(operand, Json::Binary.data_type());
+            JSON_JOINED.call(vec![document(left), document(right)])
         }
         // The planner finds no common type for some numbers.
         BinaryOperator::StringConcat

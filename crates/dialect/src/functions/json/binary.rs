@@ -6,7 +6,7 @@ use datafusion::common::Result;
 use pivotwell_protocol::SqlState;
 use serde_json::value::RawValue;
 
-use super::{as_text, elements, kind, members, without_nul};
+use super::{as_text, elements, kind, members, parse, without_nul};
 use crate::error::{out_of_range, raise};
 use crate::functions::arguments::failure;
 
@@ -19,6 +19,17 @@ const LARGEST_EXPONENT: u32 = 1000;
 pub fn normalized(document: &RawValue) -> Result<String> {
     let mut text = String::new();
     write(document, 0, &mut text).map(|()| text)
+}
+
+/// Two objects make one, in which the second's members count. Any other two make an array.
+pub fn joined(documents: [&RawValue; 2]) -> Result<String> {
+    let are_objects = documents.iter().all(|it| kind(it) == "object");
+    let parts = documents.map(|it| match are_objects || kind(it) == "array" {
+        true => &it.get()[1..it.get().len() - 1],
+        false => it.get(),
+    });
+    let parts = parts.into_iter().filter(|it| !it.is_empty()).collect::<Vec<_>>().join(",");
+    normalized(parse(&if are_objects { format!("{{{parts}}}") } else { format!("[{parts}]") })?)
 }
 
 #[recursive::recursive]
