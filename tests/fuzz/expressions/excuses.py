@@ -120,6 +120,8 @@ def _text_types(case: Case) -> bool:
 def _lists_of_lists(case: Case) -> bool:
     """PostgreSQL has no array of lists that are NULL, empty or of different lengths."""
     is_nesting = re.match(r"(ARRAY\[|array_agg\()<\w+\[\]>", case.form.sql)
+    # An array is now and then drawn for a hole of another type.
+    is_nesting = is_nesting or "cannot accumulate" in case.theirs.message
     has_no_items = all(re.fullmatch(r"([{},]|NULL)+", row or "") for row in case.ours.rows)
     return bool(is_nesting and not case.ours.state) and (
         case.theirs.state in ("2202E", "22004") or (case.theirs.rows == ("{}",) and has_no_items)
