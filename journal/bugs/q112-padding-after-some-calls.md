@@ -1,12 +1,20 @@
-# q112: a few calls drop the padding of a `char(n)` inside an array or a row (open)
+# q112: a few calls dropped the padding of a `char(n)` inside an array or a row
 
-**How it shows.** `max(ARRAY[c])` of a `char(4)` is `{b}`, and PostgreSQL has `{"b   "}`. So it is with `min`, `array_remove` and
-`array_replace`, and with a row that `CASE` picks, that `unnest` yields or that is stored. The values are equal as `char(n)`.
+**How it showed.** `max(ARRAY[c])` of a `char(4)` was `{b}`, and PostgreSQL has `{"b   "}`. So it was with `min`, `array_remove` and
+`array_replace`, and with a row that `CASE` picks, that `unnest` yields or that is stored. In turn the spaces counted where they must not:
+`least` of two widths chose by them, and a recursive `UNION` kept both `'a '` and `'a   '`.
 
-**Cause.** This is what remains of [q78](q78-char-inside-an-array.md). The mark is on the field of the array or the row, and each call must
-hand it on. One that does not gets the value without its spaces.
+**Found by** the fixer of [q78](q78-char-inside-an-array.md), of which it is the rest. The comparisons were found while mending it.
 
-**Tried.** To pad a row's fields as they go in, which needs no mark. Then rows of two widths were no longer equal, so it was undone.
-`max` and `array_remove` would have to compare the trimmed items and yield the padded ones, which was not tried.
+**Cause.** A row held its fields without their spaces, and had a mark with their widths, which each call had to hand on.
+The calls on arrays trimmed their operand to compare it, and then yielded the trimmed one.
+
+**Fix.** A row holds its fields with their spaces, in a layout of text that no other field has. So its type says which are `char(n)`,
+nothing needs handing on, and its key leaves the spaces out. The mark and its two functions are gone. The calls that pick among arrays,
+and `greatest`, `least` and recursion, compare trimmed keys and yield the values as they were.
+
+**Tried.** At first, to pad a row's fields and leave its key as it was. Then rows of two widths were no longer equal.
 
 **Test.** `test_q112_…` in `tests/bugs/test_statements.py`.
+
+**Cost.** Rows with a `char(n)` are grouped and joined by a key, as those with a float are. Over Flight SQL such a field is `LargeUtf8`.

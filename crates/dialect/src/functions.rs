@@ -44,8 +44,8 @@ use pivotwell_protocol::{Error, SqlState};
 
 pub use self::arguments::{BYTES, TEXT, failure};
 pub use self::arrays::{
-    ANY_ITEM, CAST_ITEMS, CONCATENATION, INCLUDES, ITEM, JOIN, READ_ARRAY, SLICE, array_items,
-    item_type, read_items,
+    ANY_ITEM, CAST_ITEMS, CONCATENATION, INCLUDES, ITEM, JOIN, READ_ARRAY, REPLACE_CHARACTERS,
+    SLICE, array_items, item_type, read_items,
 };
 pub use self::bytes::{BYTE_LENGTH, TO_BYTEA, TO_UUID, UUID, is_bytea, read_bytea};
 pub use self::casts::{
@@ -71,10 +71,12 @@ pub use self::number::{
 pub use self::numeric::{
     ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, REMAINDER, SUBTRACT, lost_float,
 };
-pub use self::order::{KEYED, OF_KEYED, ORDER_KEY, is_equal_by_key, is_ordered_by_key};
+pub use self::order::{
+    KEYED, KEYED_CHARACTERS, OF_KEYED, ORDER_KEY, is_equal_by_key, is_ordered_by_key, is_padded,
+};
 pub use self::padded::{
-    FIELDS_WITH_SPACES, TO_CHARACTER, TO_VARYING, TRIM_ITEMS, WITH_SPACES, WITH_WIDTHS,
-    field_widths, is_varying, padded, padded_width, varying,
+    IN_ROW, TO_CHARACTER, TO_VARYING, TRIM_ITEMS, WITH_SPACES, is_varying, only_marks_varchar,
+    padded, padded_width, varying, varying_length,
 };
 pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
 pub use self::printing::{PRINT, is_printed, is_row, print};
@@ -104,8 +106,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         .chain(strings::ALL)
         .chain([&COALESCE, &UNTYPED, &TO_CHARACTER]);
     let all = all.chain([&PROVISIONAL, &LISTS, &WITH_SPACES, &TRIM_ITEMS, &TO_VARYING]);
-    let all = all.chain([&WITH_WIDTHS, &FIELDS_WITH_SPACES, &RANGE_KEY, &NUMERIC_SERIES]);
-    let all = all.chain([&crate::aggregates::SPREAD]);
+    let all = all.chain([&RANGE_KEY, &NUMERIC_SERIES, &crate::aggregates::SPREAD]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())
         .chain(clock::all())
@@ -351,15 +352,14 @@ impl ScalarUDFImpl for Definition {
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
         let types: Vec<_> = call.arg_fields.iter().map(|it| it.data_type().clone()).collect();
         let field = Field::new(self.name, self.return_type(&types)?, true);
-        let field = if self.name == TO_VARYING.name() { varying(field) } else { field };
         let kind = match call.scalar_arguments {
             [_, Some(kind)] if self.name == OF_KIND.name() => Kind::called(&kind.to_string()),
             _ => None,
         };
         let field = kind.into_iter().fold(field, |field, kind| kind.mark(field));
         let width = match call.scalar_arguments {
-            [_, Some(widths)] if self.name == WITH_WIDTHS.name() => {
-                return Ok(Arc::new(padded::with_field_widths(field, widths.to_string())));
+            [_, Some(length)] if self.name == TO_VARYING.name() => {
+                return Ok(Arc::new(varying(field, length.to_string().parse().ok())));
             }
             [_, Some(width)] if self.name == TO_CHARACTER.name() => width.to_string().parse().ok(),
             _ => None,

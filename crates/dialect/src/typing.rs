@@ -47,7 +47,7 @@ use crate::algebra::{
     any_node, columns, contains, map_exprs, map_inputs, named, project, refresh, take,
 };
 use crate::functions::{
-    NAMED_CAST, Number, OF_KIND, PROVISIONAL, ROW, TO_NUMERIC, UNTYPED, failure,
+    NAMED_CAST, Number, OF_KIND, PROVISIONAL, ROW, TO_NUMERIC, UNTYPED, failure, only_marks_varchar,
 };
 use crate::local_time::{is_instant, read_instants};
 use crate::simplify::Simplifier;
@@ -55,7 +55,8 @@ use crate::subquery::{is_outer, is_subquery, may_be_lateral};
 use crate::with::may_be_correlated;
 
 pub fn resolve(plan: LogicalPlan, simplifier: &Simplifier) -> Result<LogicalPlan> {
-    let mut typing = Typing { keeps_zeros: zeros::can_show(&plan), ..Typing::new(simplifier) };
+    let (keeps_zeros, keeps_varchar) = (zeros::can_show(&plan), text::has_characters(&plan));
+    let mut typing = Typing { keeps_zeros, keeps_varchar, ..Typing::new(simplifier) };
     typing.plan(plan).and_then(read_instants)
 }
 
@@ -179,11 +180,20 @@ struct Typing<'a> {
     parameters: Option<ParameterTypes>,
     /// Whether `numeric`s of different scales each keep their own where they meet in a column.
     keeps_zeros: bool,
+    /// Whether a computed `varchar` must be told from `text`.
+    keeps_varchar: bool,
 }
 
 impl<'a> Typing<'a> {
     fn new(simplifier: &'a Simplifier) -> Self {
-        Self { scopes: vec![], subqueries: 0, simplifier, parameters: None, keeps_zeros: false }
+        Self {
+            scopes: vec![],
+            subqueries: 0,
+            simplifier,
+            parameters: None,
+            keeps_zeros: false,
+            keeps_varchar: true,
+        }
     }
 
     #[recursive::recursive]
@@ -358,7 +368,11 @@ impl<'a> Typing<'a> {
             Expr::OuterReferenceColumn(field, column) => self.outer(field, column)?,
             Expr::Literal(value, _) => numbers::constant(value)?,
             Expr::ScalarSubquery(subquery) => {
-                text::keep_width(Expr::ScalarSubquery(self.subquery(subquery, scope)?), schema)?
+                let mut value = Expr::ScalarSubquery(self.subquery(subquery, scope)?);
+                match self.keeps_varchar && text::picks_varchar(&mut value, schema) {
+                    true => text::as_varchar(value, schema)?,
+                    false => text::keep_width(value, schema)?,
+                }
             }
             Expr::Exists(mut test) => {
                 test.subquery = self.subquery(test.subquery, scope)?;
@@ -375,7 +389,8 @@ impl<'a> Typing<'a> {
                 Expr::SetComparison(test)
             }
             Expr::ScalarFunction(mut call)
-                if [&*NAMED_CAST, &UNTYPED, &OF_KIND, &PROVISIONAL].contains(&&call.func) =>
+                if [&*NAMED_CAST, &UNTYPED, &OF_KIND, &PROVISIONAL].contains(&&call.func)
+                    || !self.keeps_varchar && only_marks_varchar(&call) =>
             {
                 call.args.swap_remove(0)
             }
@@ -388,9 +403,11 @@ impl<'a> Typing<'a> {
                 if self.keeps_zeros {
                     zeros::keep_in_choice(&mut other, schema)?;
                 }
-                text::with_characters(other, schema, |it| {
+                let is_varchar = self.keeps_varchar && text::picks_varchar(&mut other, schema);
+                let typed = text::with_characters(other, schema, |it| {
                     keys::expr(expr::typed(it, schema)?, schema)
-                })?
+                })?;
+                if is_varchar { text::as_varchar(typed, schema)? } else { typed }
             }
         })
     }

@@ -21,11 +21,12 @@ use pivotwell_protocol::SqlState;
 use super::arguments::{INTEGER, TEXT, failure, rows, strictly, taking};
 use super::conversion::cast;
 use super::order::order_keys;
+use super::padded::without_spaces;
 use super::printing::{is_space, print, text_at};
 use super::text::text_list;
 use super::{Definition, Function, Kernel, Returns, as_given, cast_like, converted, define};
 
-pub const ALL: [&Function; 12] = [
+pub const ALL: [&Function; 13] = [
     &READ_ARRAY,
     &CAST_ITEMS,
     &ITEM,
@@ -37,6 +38,7 @@ pub const ALL: [&Function; 12] = [
     &POSITIONS,
     &FIRST_POSITION,
     &REPLACE,
+    &REPLACE_CHARACTERS,
     &INCLUDES,
 ];
 
@@ -435,22 +437,31 @@ static FIRST_POSITION: Function = LazyLock::new(|| {
 });
 
 /// `array_replace`, or without a third argument `array_remove`.
-static REPLACE: Function = LazyLock::new(|| {
-    lenient("replace_items", same_list, |args, to| {
-        let (keyed, unwanted) = (Keyed::new(&args[0])?, order_keys(argument(args, 1)?)?);
-        let (keyed, items) = (&keyed, keyed.lists.values());
-        let values = match args.get(2) {
-            Some(replacements) => concat(&[items, replacements])?,
-            None => items.clone(),
-        };
-        let rows = unwanted.iter().enumerate().map(|(row, unwanted)| {
-            let replacement = args.get(2).map(|_| items.len() + row);
-            let kept = move |at| if keyed.key(at) == unwanted { replacement } else { Some(at) };
-            Ok(known(&keyed.lists, row).map(|all| all.filter_map(kept)))
-        });
-        cast(&(Arc::new(gather(&values, item_field(to)?.clone(), rows)?) as ArrayRef), to)
+static REPLACE: Function =
+    LazyLock::new(|| lenient("replace_items", same_list, |args, to| replace(args, &args[0], to)));
+
+/// The same for an array of `char(n)`, whose items keep their spaces and are compared without.
+pub static REPLACE_CHARACTERS: Function = LazyLock::new(|| {
+    lenient("__replace_characters", same_list, |args, to| {
+        replace(args, &without_spaces(&args[0])?, to)
     })
 });
+
+/// `compared` are the lists of the first argument, as their items are compared.
+fn replace(args: &[ArrayRef], compared: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let (keyed, unwanted) = (&Keyed::new(compared)?, order_keys(argument(args, 1)?)?);
+    let (_, _, items, _) = as_list(&args[0])?.into_parts();
+    let values = match args.get(2) {
+        Some(replacements) => concat(&[&items, replacements])?,
+        None => items.clone(),
+    };
+    let rows = unwanted.iter().enumerate().map(|(row, unwanted)| {
+        let replacement = args.get(2).map(|_| items.len() + row);
+        let kept = move |at| if keyed.key(at) == unwanted { replacement } else { Some(at) };
+        Ok(known(&keyed.lists, row).map(|all| all.filter_map(kept)))
+    });
+    cast(&(Arc::new(gather(&values, item_field(to)?.clone(), rows)?) as ArrayRef), to)
+}
 
 /// `||` of two arrays, until typing has given each its type. It is in no finished plan.
 pub static CONCATENATION: Function = LazyLock::new(|| {

@@ -19,9 +19,11 @@ use super::arrays::{as_list, item_type};
 use super::conversion::cast;
 use super::json::{self, Json, json_texts};
 use super::number::{is_plain_numeric, numeric_keys};
-use super::{Function, as_given, cast_like, define, time};
+use super::padded::{IN_ROW, without_spaces};
+use super::{Function, as_given, cast_like, define, is_row, time};
+use crate::local_time::innermost;
 
-pub const ALL: [&Function; 3] = [&ORDER_KEY, &KEYED, &OF_KEYED];
+pub const ALL: [&Function; 4] = [&ORDER_KEY, &KEYED, &KEYED_CHARACTERS, &OF_KEYED];
 
 /// Bytes that compare as the value does.
 pub static ORDER_KEY: Function = LazyLock::new(|| {
@@ -30,18 +32,26 @@ pub static ORDER_KEY: Function = LazyLock::new(|| {
 
 /// The key, the value and the key's length. So the least or the greatest can be turned back. A second argument
 /// is a constant that ranks equal values.
-pub static KEYED: Function = LazyLock::new(|| {
-    define("keyed_value", as_given, key_type, |args, _| {
-        let values = encoding(args[0].data_type())?.convert_columns(&args[..1])?;
-        let rank = args.get(1).and_then(|it| it.as_primitive_opt::<UInt32Type>()?.values().first());
-        let rank = rank.map_or(vec![], |it| it.to_be_bytes().into());
-        strictly::<BinaryViewArray, _>(&[Arc::new(order_keys(&args[0])?)], |row| {
-            let (key, value) = (row.bytes(0), values.row(row.at));
-            let length = key.len() + rank.len();
-            Ok(Some([key, &rank, value.data(), &length.to_le_bytes()].concat()))
-        })
+pub static KEYED: Function =
+    LazyLock::new(|| define("keyed_value", as_given, key_type, |args, _| keyed(args, &args[0])));
+
+/// The same for a `char(n)` or an array of them, whose spaces are in the value and not in the key.
+pub static KEYED_CHARACTERS: Function = LazyLock::new(|| {
+    define("keyed_characters", as_given, key_type, |args, _| {
+        keyed(args, &without_spaces(&args[0])?)
     })
 });
+
+fn keyed(args: &[ArrayRef], compared: &ArrayRef) -> Result<ArrayRef> {
+    let values = encoding(args[0].data_type())?.convert_columns(&args[..1])?;
+    let rank = args.get(1).and_then(|it| it.as_primitive_opt::<UInt32Type>()?.values().first());
+    let rank = rank.map_or(vec![], |it| it.to_be_bytes().into());
+    strictly::<BinaryViewArray, _>(&[Arc::new(order_keys(compared)?)], |row| {
+        let (key, value) = (row.bytes(0), values.row(row.at));
+        let length = key.len() + rank.len();
+        Ok(Some([key, &rank, value.data(), &length.to_le_bytes()].concat()))
+    })
+}
 
 /// `of_keyed_value(bytes, like)`
 pub static OF_KEYED: Function = LazyLock::new(|| {
@@ -77,9 +87,17 @@ pub fn is_equal_by_key(data_type: &DataType) -> bool {
     is_ordered_by_key(data_type)
         && match data_type {
             _ if Json::of(data_type).is_some() || is_plain_numeric(data_type) => true,
-            DataType::Struct(fields) => fields.iter().any(|field| varies(field.data_type())),
+            DataType::Struct(fields) => fields
+                .iter()
+                .map(|it| it.data_type())
+                .any(|own| varies(own) || is_padded(data_type, own)),
             other => item_type(other).is_some_and(varies),
         }
+}
+
+/// Whether a field of this struct is a `char(n)`, or an array of such.
+pub fn is_padded(record: &DataType, field: &DataType) -> bool {
+    *innermost(field) == IN_ROW && is_row(record)
 }
 
 /// The values, or their keys if they need them.
@@ -130,8 +148,13 @@ fn comparable(values: &ArrayRef) -> Result<ArrayRef> {
             Arc::new(doubles.as_primitive::<Float64Type>().unary::<_, Float64Type>(plain))
         }
         DataType::Interval(_) => time::comparable(values)?,
-        DataType::Struct(fields) if !fields.is_empty() => {
-            let columns = values.as_struct().columns().iter().map(comparable);
+        record @ DataType::Struct(fields) if !fields.is_empty() => {
+            let columns = values.as_struct().columns().iter().map(|own| {
+                match is_padded(record, own.data_type()) {
+                    true => without_spaces(own),
+                    false => comparable(own),
+                }
+            });
             let columns = columns.collect::<Result<Vec<_>>>()?;
             let fields = columns.iter().map(field).collect();
             Arc::new(StructArray::try_new(fields, columns, values.nulls().cloned())?)

@@ -3,25 +3,28 @@
 //!
 //! It is 0 where the values differ in theirs, as in PostgreSQL's `bpchar`. Such values keep their own
 //! spaces, and typing trims them wherever they are compared or taken for text. The items of an array
-//! of `char(n)` are always held in that way, and the array's field has the 0. A row holds its fields without
-//! their spaces. Its own field, or that of an array of rows, lists their widths.
+//! of `char(n)` are always held in that way, and the array's field has the 0. So are the fields of a row. These
+//! have the type [`IN_ROW`], which goes wherever the row goes, and by which its key leaves the spaces out.
 
 use std::borrow::Cow;
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{ArrayRef, AsArray, ListArray, StringViewArray, StructArray};
+use datafusion::arrow::array::{ArrayRef, AsArray, ListArray, StringViewArray};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, Field, Int64Type};
 use datafusion::common::Result;
+use datafusion::logical_expr::expr::ScalarFunction;
 
-use super::arguments::{INTEGER, TEXT, strictly, taking};
+use super::arguments::{INTEGER, TEXT};
 use super::arrays::{as_list, item_type};
 use super::{Function, as_given, define};
 use crate::local_time::innermost;
 
 const WIDTH: &str = "pivotwell.padded_width";
-const FIELD_WIDTHS: &str = "pivotwell.field_widths";
 const VARYING: &str = "pivotwell.varying";
+
+/// The type of a `char(n)` in a row. Typing gives it to no other text there.
+pub const IN_ROW: DataType = DataType::LargeUtf8;
 
 /// `__character(text, n)` is the cast, also of each item of an array.
 pub static TO_CHARACTER: Function = LazyLock::new(|| {
@@ -39,9 +42,13 @@ pub static TRIM_ITEMS: Function = LazyLock::new(|| {
         "__trim_items",
         as_given,
         |types| Ok(types[0].clone()),
-        |args, _| map_texts(&args[0], &|text| text.trim_end_matches(' ').into()),
+        |args, _| without_spaces(&args[0]),
     )
 });
+
+pub fn without_spaces(texts: &ArrayRef) -> Result<ArrayRef> {
+    map_texts(texts, &|text| text.trim_end_matches(' ').into())
+}
 
 fn texts_and_width(types: &[DataType]) -> Option<Vec<DataType>> {
     types.first().and_then(|_| Some(vec![same_texts(types).ok()?, INTEGER]))
@@ -68,61 +75,18 @@ fn map_texts(values: &ArrayRef, change: &dyn Fn(&str) -> Cow<'_, str>) -> Result
     Ok(cast(&texts, values.data_type())?)
 }
 
-/// `__varying(text, n)` is the cast to `varchar(n)`.
+/// `__varying(text, n)` is the cast to `varchar(n)`, and with 0 that to `varchar`. With less it only says
+/// that the text is one. Neither of these is in a finished plan.
 pub static TO_VARYING: Function = LazyLock::new(|| {
-    define(
-        "__varying",
-        |types| taking(types, &[TEXT, INTEGER], 2),
-        |_| Ok(TEXT),
-        |args, _| {
-            strictly::<StringViewArray, _>(args, |row| Ok(Some(first(row.text(0), row.integer(1)))))
-        },
-    )
+    define("__varying", texts_and_width, same_texts, |args, _| {
+        each_text(args, |text, most| if most < 1 { text } else { first(text, most) }.into())
+    })
 });
 
 /// `__with_spaces(text, n)` is a `char(n)` as it is shown.
 pub static WITH_SPACES: Function = LazyLock::new(|| {
     define("__with_spaces", texts_and_width, same_texts, |args, _| each_text(args, with_spaces))
 });
-
-/// `__with_widths(rows, '4,0')` is `rows`, whose first field is a `char(4)`.
-pub static WITH_WIDTHS: Function = LazyLock::new(|| {
-    define("__with_widths", as_given, |types| Ok(types[0].clone()), |args, _| Ok(args[0].clone()))
-});
-
-/// `__fields_with_spaces(rows, '4,0')` is such rows as they are shown.
-pub static FIELDS_WITH_SPACES: Function = LazyLock::new(|| {
-    define(
-        "__fields_with_spaces",
-        as_given,
-        |types| Ok(types[0].clone()),
-        |args, _| {
-            let widths = args[1].as_string_view().iter().next().flatten().unwrap_or_default();
-            pad_fields(&args[0], widths)
-        },
-    )
-});
-
-fn pad_fields(rows: &ArrayRef, widths: &str) -> Result<ArrayRef> {
-    if item_type(rows.data_type()).is_some() {
-        let (item, offsets, items, nulls) = as_list(rows)?.into_parts();
-        return Ok(Arc::new(ListArray::try_new(
-            item,
-            offsets,
-            pad_fields(&items, widths)?,
-            nulls,
-        )?));
-    }
-    let (fields, mut columns, nulls) = rows.as_struct().clone().into_parts();
-    for (column, width) in columns.iter_mut().zip(widths.split(',')) {
-        if let Ok(width @ 1..) = width.parse()
-            && column.data_type().is_string()
-        {
-            *column = map_texts(column, &|text| with_spaces(text, width))?;
-        }
-    }
-    Ok(Arc::new(StructArray::try_new(fields, columns, nulls)?))
-}
 
 fn with_spaces(text: &str, width: i64) -> Cow<'_, str> {
     let missing = (width as usize).saturating_sub(text.chars().count());
@@ -141,17 +105,22 @@ pub fn padded_width(field: &Field) -> Option<u32> {
     field.metadata().get(WIDTH)?.parse().ok()
 }
 
-pub fn with_field_widths(field: Field, widths: String) -> Field {
-    field.with_metadata([(FIELD_WIDTHS.to_owned(), widths)].into())
-}
-
-pub fn field_widths(field: &Field) -> Option<&String> {
-    field.metadata().get(FIELD_WIDTHS).filter(|_| super::is_row(innermost(field.data_type())))
-}
-
 /// A `varchar`. It differs from `text` only beside a `char(n)`, where its last spaces do not count.
-pub fn varying(field: Field) -> Field {
-    field.with_metadata([(VARYING.to_owned(), String::new())].into())
+/// The mark has its length, or 0 for none, if that is known.
+pub fn varying(field: Field, length: Option<u32>) -> Field {
+    field.with_metadata(
+        [(VARYING.to_owned(), length.map(|it| it.to_string()).unwrap_or_default())].into(),
+    )
+}
+
+pub fn varying_length(field: &Field) -> Option<u32> {
+    field.metadata().get(VARYING)?.parse().ok()
+}
+
+/// Whether it is a call of [`TO_VARYING`] that changes no value.
+pub fn only_marks_varchar(call: &ScalarFunction) -> bool {
+    let length = call.args.last().and_then(|it| it.as_literal()?.to_string().parse::<i64>().ok());
+    call.func == *TO_VARYING && length.is_some_and(|it| it < 1)
 }
 
 pub fn is_varying(field: &Field) -> bool {

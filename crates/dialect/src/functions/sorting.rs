@@ -63,17 +63,20 @@ pub static SORT_RECORDS: Function = LazyLock::new(|| {
 });
 
 /// Keeps the first of each run of equal items in a sorted list. DataFusion's `DISTINCT` compares
-/// bits, so it leaves both zeros of a float.
+/// bits, so it leaves both zeros of a float. A second list has the items as they are compared.
 pub static WITHOUT_REPEATS: Function = LazyLock::new(|| {
     define(
         "without_repeats",
-        |types| as_given(types).filter(|_| matches!(types, [DataType::List(_)])),
+        |types| as_given(types).filter(|_| matches!(types, [DataType::List(_), ..])),
         |types| Ok(types[0].clone()),
         |args, _| {
-            let (item, offsets, items, nulls) = args[0].as_list::<i32>().clone().into_parts();
-            let keys = match items.data_type().is_floating() {
-                true => add(&cast(&items, &DataType::Float64)?, &Float64Array::new_scalar(0.0))?,
-                false => for_sorting(&items)?,
+            let (item, offsets, items, nulls) = super::arrays::as_list(&args[0])?.into_parts();
+            let keys = match args.get(1) {
+                Some(compared) => for_sorting(super::arrays::as_list(compared)?.values())?,
+                None if items.data_type().is_floating() => {
+                    add(&cast(&items, &DataType::Float64)?, &Float64Array::new_scalar(0.0))?
+                }
+                None => for_sorting(&items)?,
             };
             let compare = make_comparator(&keys, &keys, SortOptions::default())?;
             let (mut kept, mut ends) = (Vec::<u32>::new(), vec![0]);

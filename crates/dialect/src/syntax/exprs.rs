@@ -104,9 +104,9 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
                 | DataType::Time(Some(_), _)
                 | DataType::Char(Some(_))
                 | DataType::Character(Some(_))
-                | DataType::Varchar(Some(_))
-                | DataType::CharVarying(Some(_))
-                | DataType::CharacterVarying(Some(_))),
+                | DataType::Varchar(_)
+                | DataType::CharVarying(_)
+                | DataType::CharacterVarying(_)),
             value,
             ..
         }) => convert(Expr::Value(value), data_type),
@@ -299,6 +299,22 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
         | DataType::CharVarying(Some(CharacterLength::IntegerLength { length, .. }))
         | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })) => {
             cut_short(TO_VARYING.name(), value, length)
+        }
+        DataType::Varchar(None)
+        | DataType::CharVarying(None)
+        | DataType::CharacterVarying(None) => cut_short(TO_VARYING.name(), value, 0),
+        DataType::Array(ArrayElemTypeDef::SquareBracket(ref item, _))
+            if matches!(
+                **item,
+                DataType::Varchar(None)
+                    | DataType::CharVarying(None)
+                    | DataType::CharacterVarying(None)
+            ) =>
+        {
+            call(
+                TO_VARYING.name(),
+                vec![cast(value, data_type), Expr::value(Value::Number("0".into(), false))],
+            )
         }
         DataType::Char(length) | DataType::Character(length) => match length {
             Some(CharacterLength::IntegerLength { length, .. }) => {

@@ -136,7 +136,7 @@ fn lists_and_items(function: &str) -> &'static str {
         "any_item" | "array_append" | "item_position" | "item_positions" => "Li",
         "array_prepend" => "iL",
         "array_concat" | "array_includes" => "LL",
-        "replace_items" => "Lii",
+        "replace_items" | "__replace_characters" => "Lii",
         _ => "",
     }
 }

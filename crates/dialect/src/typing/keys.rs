@@ -11,11 +11,14 @@ use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::expr_fn::min;
 use datafusion::logical_expr::expr::{AggregateFunction, ScalarFunction};
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, LogicalPlan, Window, cast, lit, when,
+    Aggregate, Expr, ExprSchemable, LogicalPlan, ScalarUDF, Window, cast, lit, when,
 };
 use pivotwell_protocol::Error;
 
-use super::text::{collect_characters, has_own_spaces, pick_character, trimmed};
+use super::text::{
+    collect_characters, has_own_spaces, holds_text, is_trimmed, pick_character, trimmed, width,
+    with_padding,
+};
 use crate::aggregates::{SPREAD, SQUARES, SUM, is_exact_aggregate, spread_named};
 use crate::algebra::{aggregate, columns, map_exprs, named, project, take};
 use crate::error::raise;
@@ -24,9 +27,9 @@ use crate::functions::time::{
     INTERVAL_SPAN, LONGEST, SHORTEST, holds_interval,
 };
 use crate::functions::{
-    ADD, DIVIDE, Json, KEYED, MULTIPLY, OF_KEYED, ORDER_KEY, TO_CHARACTER, TRIMMED,
-    WITHOUT_REPEATS, holds_plain_numeric, is_equal_by_key, is_ordered_by_key, is_plain_numeric,
-    numeric_type,
+    ADD, DIVIDE, Json, KEYED, KEYED_CHARACTERS, MULTIPLY, OF_KEYED, ORDER_KEY, TO_CHARACTER,
+    TRIM_ITEMS, TRIMMED, WITHOUT_REPEATS, holds_plain_numeric, is_equal_by_key, is_ordered_by_key,
+    is_plain_numeric, numeric_type, padded_width,
 };
 
 fn has_interval(value: &Expr, schema: &DFSchema) -> bool {
@@ -62,6 +65,7 @@ fn type_has_spellings(data_type: &DataType) -> bool {
 /// A recursive `UNION` does not compare such a column. It has another for the column's key.
 pub fn field_has_spellings(field: &Field) -> bool {
     type_has_spellings(field.data_type())
+        || padded_width(field) == Some(0) && holds_text(field.data_type())
 }
 
 /// What a value is compared by.
@@ -95,6 +99,11 @@ fn reversibly(value: &mut Expr, schema: &DFSchema) -> Result<Finish> {
         return Ok(Box::new(|key| INTERVAL_OF_KEY.call(vec![key])));
     }
     let like = lit(ScalarValue::try_from(&own)?);
+    if width(value, schema)?.is_some() {
+        *value = KEYED_CHARACTERS.call(vec![with_padding(std::mem::take(value), schema)?]);
+        let padded = |array| TO_CHARACTER.call(vec![array, lit(0_i64)]);
+        return Ok(Box::new(move |key| padded(OF_KEYED.call(vec![key, like]))));
+    }
     *value = KEYED.call(vec![std::mem::take(value)]);
     Ok(Box::new(|key| OF_KEYED.call(vec![key, like])))
 }
@@ -132,13 +141,7 @@ fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>
     let may_compare = matches!(name, "greatest" | "least" | "nullif") || name.starts_with("array");
     if args.iter().any(|arg| is_composite(arg, schema)) {
         match name {
-            "greatest" | "least" => {
-                let like = lit(ScalarValue::try_from(args[0].get_type(schema)?)?);
-                // Of equal values the first is chosen.
-                let rank = |at: u32| lit(if name == "least" { at } else { !at });
-                let keys = args.drain(..).zip(0..).map(|(arg, at)| KEYED.call(vec![arg, rank(at)]));
-                return Ok(Some(OF_KEYED.call(vec![call.func.call(keys.collect()), like])));
-            }
+            "greatest" | "least" => return choose_by_key(call, &KEYED, schema).map(Some),
             "nullif" if !args[0].is_volatile() => return null_if(args, schema).map(Some),
             "nullif" if holds_plain_numeric(&args[0].get_type(schema)?) => {
                 args.iter_mut().for_each(|arg| *arg = TRIMMED.call(vec![std::mem::take(arg)]))
@@ -174,6 +177,14 @@ fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>
         }
         _ => return Ok(None),
     }))
+}
+
+/// `greatest` or `least`, of which `keyed` makes the keys. Of equal values the first is chosen.
+pub fn choose_by_key(call: &ScalarFunction, keyed: &ScalarUDF, schema: &DFSchema) -> Result<Expr> {
+    let like = lit(ScalarValue::try_from(call.args[0].get_type(schema)?)?);
+    let rank = |at: u32| lit(if call.name() == "least" { at } else { !at });
+    let keys = call.args.iter().zip(0..).map(|(arg, at)| keyed.call(vec![arg.clone(), rank(at)]));
+    Ok(OF_KEYED.call(vec![call.func.call(keys.collect()), like]))
 }
 
 fn null_if(args: &[Expr], schema: &DFSchema) -> Result<Expr> {
@@ -251,6 +262,16 @@ fn call(call: &mut AggregateFunction, schema: &DFSchema) -> Result<Option<Finish
     let of_list = match (call.func.name(), params.distinct) {
         ("array_agg", true) if is_plain() => &DISTINCT_INTERVALS,
         ("percentile_cont", false) if is_plain() => &INTERVAL_PERCENTILE,
+        ("array_agg", true) if is_trimmed(&params.args[0], schema) => {
+            let keys = params.order_by.iter_mut().map(|key| &mut key.expr);
+            for value in keys.chain(&mut params.args) {
+                *value = with_padding(std::mem::take(value), schema)?;
+            }
+            return Ok(Some(Box::new(|sorted| {
+                let both = vec![sorted.clone(), TRIM_ITEMS.call(vec![sorted])];
+                TO_CHARACTER.call(vec![WITHOUT_REPEATS.call(both), lit(0_i64)])
+            })));
+        }
         ("array_agg", true) if is_float(&params.args[0], schema) || is_spelled(&params.args[0]) => {
             return Ok(Some(Box::new(|sorted| WITHOUT_REPEATS.call(vec![sorted]))));
         }

@@ -18,6 +18,7 @@ use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, RecursiveQuery};
 use super::implicit::Meeting;
 use super::keys::{self, field_has_spellings};
 use super::sets::{align_characters, conform, distinct, widen};
+use super::text::trimmed;
 use crate::algebra::{extend, narrow, take};
 use crate::functions::{
     MOST_DIGITS, ORDER_KEY, digits_of, fitting_type, is_number, padded_width, plain_numeric,
@@ -64,8 +65,8 @@ fn with_keys(term: LogicalPlan) -> Result<LogicalPlan> {
     let rows = keys::plan(distinct(term)?)?;
     let schema = rows.schema().clone();
     let spelled = schema.iter().enumerate().filter(|(_, it)| field_has_spellings(it.1));
-    let keys =
-        spelled.map(|(at, it)| ORDER_KEY.call(vec![it.into()]).alias(format!("__key_of{at}")));
+    let key = |value| ORDER_KEY.call(vec![trimmed(value, &schema)]);
+    let keys = spelled.map(|(at, it)| key(it.into()).alias(format!("__key_of{at}")));
     extend(rows, keys.collect())
 }
 

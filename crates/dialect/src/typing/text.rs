@@ -1,24 +1,25 @@
 //! The operators and functions of text and bytes.
 
 use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::TreeNodeRecursion::{Continue, Stop};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions::string::expr_fn::rtrim;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit, when,
+    Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit, when,
 };
-use itertools::Itertools;
 use pivotwell_protocol::SqlState;
 
 use super::expr::{binary, coerce, convert};
 use super::implicit::{Meeting, is_quoted};
-use super::keys::Finish;
-use crate::algebra::{columns, named, project};
+use super::keys::{Finish, choose_by_key};
+use crate::algebra::{columns, mentions, named, project};
 use crate::functions::{
-    BYTE_LENGTH, BYTES, CONCATENATION, FIELDS_WITH_SPACES, LIKE_PATTERN, NAMED_CAST, OVERLAY,
-    PRINT, RESPELL_REGEX, TEXT, TO_CHARACTER, TRIM_ITEMS, WITH_SPACES, WITH_WIDTHS, failure,
-    field_widths, is_bytea, is_varying, item_type, padded_width,
+    BYTE_LENGTH, BYTES, CONCATENATION, IN_ROW, JSON_JOINED, Json, KEYED_CHARACTERS, LIKE_PATTERN,
+    NAMED_CAST, OF_KEYED, OVERLAY, PRINT, REPLACE_CHARACTERS, RESPELL_REGEX, TEXT, TO_CHARACTER,
+    TO_VARYING, TRIM_ITEMS, WITH_SPACES, failure, is_bytea, is_padded, is_varying, item_type,
+    padded_width, with_replaced,
 };
 use crate::local_time::innermost;
 
@@ -54,10 +55,58 @@ fn is_varchar(value: &Expr, schema: &DFSchema) -> bool {
         && value.to_field(schema).is_ok_and(|(_, field)| is_varying(&field))
 }
 
+/// Whether a plan as written has a `char(n)`, beside which alone a `varchar` differs from `text`.
+pub fn has_characters(plan: &LogicalPlan) -> bool {
+    let is_cast =
+        |it: &Expr| matches!(it, Expr::ScalarFunction(call) if call.func == *TO_CHARACTER);
+    let search = plan.apply_with_subqueries(|node| {
+        let is_read = node.inputs().is_empty()
+            && node.schema().fields().iter().any(|it| padded_width(it).is_some());
+        Ok(if is_read || mentions(node, is_cast) { Stop } else { Continue })
+    });
+    !matches!(search, Ok(Continue))
+}
+
+/// Whether it yields or collects some of several values, of which the first that has a type is a `varchar`.
+pub fn picks_varchar(node: &mut Expr, schema: &DFSchema) -> bool {
+    if let Expr::ScalarSubquery(rows) = node {
+        return rows.subquery.schema().fields().iter().any(|it| is_varying(it));
+    }
+    let values = match node {
+        Expr::ScalarFunction(call) if call.name() == "nullif" => vec![],
+        Expr::ScalarFunction(call)
+            if matches!(call.name(), "make_array" | "array_item" | "array_part") =>
+        {
+            call.args.iter_mut().collect()
+        }
+        other => branches(other),
+    };
+    values
+        .into_iter()
+        .find(|it| !is_quoted(it) && !is_null(it))
+        .is_some_and(|it| is_varchar(it, schema))
+}
+
+pub fn as_varchar(text: Expr, schema: &DFSchema) -> Result<Expr> {
+    coerce(TO_VARYING.call(vec![text, lit(-1_i64)]), schema)
+}
+
+/// As [`compared`], for operands that are all compared with the first.
+pub fn unpad_varchars(operands: &mut [&mut Expr], schema: &DFSchema) -> Result<()> {
+    if operands.iter().any(|it| is_varchar(it, schema))
+        && operands.iter().any(|it| matches!(width(it, schema), Ok(Some(_))))
+    {
+        for operand in operands.iter_mut().filter(|it| is_varchar(it, schema)) {
+            **operand = unpadded(std::mem::take(operand), schema)?;
+        }
+    }
+    Ok(())
+}
+
 /// A `varchar` that is compared with a `char(n)` is one too.
 pub fn compared(value: Expr, own: &DFSchema, other: &Expr, others: &DFSchema) -> Result<Expr> {
     match is_varchar(&value, own) && width(other, others)?.is_some() {
-        true => coerce(rtrim(vec![value]), own),
+        true => unpadded(value, own),
         false => Ok(trimmed(value, own)),
     }
 }
@@ -78,6 +127,10 @@ pub fn has_own_spaces(value: &Expr, schema: &DFSchema) -> bool {
     matches!(value, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarFunction(_))
         && value.get_type(schema).is_ok_and(|it| holds_text(&it))
         && matches!(width(value, schema), Ok(Some(0)))
+}
+
+pub fn is_trimmed(value: &Expr, schema: &DFSchema) -> bool {
+    matches!(width(value, schema), Ok(Some(TRIMMED)))
 }
 
 /// As it is compared. [`with_padding`] undoes this.
@@ -102,15 +155,56 @@ pub fn with_characters(
     schema: &DFSchema,
     typed: impl FnOnce(Expr) -> Result<Expr>,
 ) -> Result<Expr> {
+    // Beside a `text`, the `char(n)` of `nullif` becomes one.
+    if let Expr::ScalarFunction(call) = &mut node
+        && let ("nullif", [value, other]) = (call.func.name(), &mut call.args[..])
+        && width(value, schema)?.is_some()
+        && other.get_type(schema)?.is_string()
+        && !(is_quoted(other) || is_varchar(other, schema) || width(other, schema)?.is_some())
+    {
+        *value = unpadded(std::mem::take(value), schema)?;
+    }
     if let Expr::ScalarFunction(call) = &node
         && let ("nullif", [value, other]) = (call.name(), &call.args[..])
-        && has_own_spaces(value, schema)
+        && (has_own_spaces(value, schema)
+            || is_varchar(value, schema) && width(other, schema)?.is_some())
         && !value.is_volatile()
     {
         let is_equal = binary(trimmed(value.clone(), schema), Operator::Eq, other.clone(), schema)?;
         node = when(is_equal.is_not_true(), value.clone()).end()?;
     }
-    let branches: Vec<&mut Expr> = match &mut node {
+    let mut common = meet_as_characters(branches(&mut node), schema)?;
+    if let Expr::ScalarFunction(call) = &mut node {
+        common = common.or(carry_spaces(call, schema)?);
+    }
+    let node = node.map_children(|operand| Ok(Transformed::yes(trimmed(operand, schema))))?.data;
+    let mut node = typed(node)?;
+    if common == Some(0) {
+        choose_without_spaces(&mut node, schema)?;
+    }
+    common.into_iter().try_fold(node, |node, width| as_character(node, width, schema))
+}
+
+/// The spaces of a `char(n)` do not count for `greatest` and `least`. Those of arrays have keys already.
+fn choose_without_spaces(node: &mut Expr, schema: &DFSchema) -> Result<()> {
+    let Expr::ScalarFunction(call) = node else { return Ok(()) };
+    if matches!(call.name(), "greatest" | "least") {
+        *node = choose_by_key(call, &KEYED_CHARACTERS, schema)?;
+    } else if call.func == *OF_KEYED
+        && let Expr::ScalarFunction(choice) = &mut call.args[0]
+    {
+        for key in &mut choice.args {
+            if let Expr::ScalarFunction(key) = key {
+                key.func = KEYED_CHARACTERS.clone();
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The values of which a node yields one, in the order in which they have a say in its type.
+fn branches(node: &mut Expr) -> Vec<&mut Expr> {
+    match node {
         Expr::Case(case) => {
             let results = case.when_then_expr.iter_mut().map(|(_, result)| &mut **result);
             case.else_expr.as_deref_mut().into_iter().chain(results).collect()
@@ -121,44 +215,24 @@ pub fn with_characters(
             _ => vec![],
         },
         _ => vec![],
-    };
-    let mut common = meet_as_characters(branches, schema)?;
-    if let Expr::ScalarFunction(call) = &mut node {
-        common = common.or(carry_spaces(call, schema)?);
     }
-    let node = node.map_children(|operand| Ok(Transformed::yes(trimmed(operand, schema))))?.data;
-    let widths = widths_of_result(&node, schema)?;
-    let node = widths.into_iter().fold(typed(node)?, with_widths);
-    common.into_iter().try_fold(node, |node, width| as_character(node, width, schema))
 }
 
-/// Those of the fields of a row, or of an array's rows, if any is a `char(n)`.
-fn widths_of_fields(value: &Expr, schema: &DFSchema) -> Option<String> {
-    let may_have =
-        matches!(value, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarFunction(_));
-    field_widths(&may_have.then(|| value.to_field(schema).ok())??.1).cloned()
-}
-
-fn with_widths(rows: Expr, widths: String) -> Expr {
-    WITH_WIDTHS.call(vec![rows, text(&widths)])
-}
-
-fn widths_of_result(node: &Expr, schema: &DFSchema) -> Result<Option<String>> {
-    let Expr::ScalarFunction(call) = node else { return Ok(None) };
-    let of = |operand| widths_of_fields(operand, schema);
-    Ok(match call.name() {
-        "struct" => {
-            let fixed = |field| Ok(width(field, schema)?.filter(|it| *it < TRIMMED).unwrap_or(0));
-            let widths = call.args.iter().map(fixed).collect::<Result<Vec<_>>>()?;
-            widths.iter().any(|it| *it > 0).then(|| widths.iter().join(","))
+/// A value as a field of a row, where only its type tells whether it is a `char(n)`.
+fn as_field(value: Expr, schema: &DFSchema) -> Result<Expr> {
+    let own = value.get_type(schema)?;
+    let (value, text) = match width(&value, schema)? {
+        Some(_) if holds_text(&own) => {
+            (NAMED_CAST.call(vec![with_padding(value, schema)?]), IN_ROW)
         }
-        "make_array" | "coalesce" => call.args.iter().map(of).all_equal_value().ok().flatten(),
-        "array_item" | "array_part" => of(&call.args[0]),
-        _ => None,
-    })
+        _ if *innermost(&own) == IN_ROW => (value, TEXT),
+        _ => return Ok(value),
+    };
+    // A cast would hand on the mark.
+    Ok(NAMED_CAST.call(vec![cast(value, with_replaced(&own, innermost(&own), &text))]))
 }
 
-/// A `char(n)` takes its spaces into an array, and out of it again. Returns the width of
+/// A `char(n)` takes its spaces into an array or a row, and out of it again. Returns the width of
 /// the call's result.
 fn carry_spaces(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<u32>> {
     let name = call.func.name();
@@ -168,11 +242,31 @@ fn carry_spaces(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<u
         "array_item" | "array_element" | "array_part" | "trim_array" | "__items" => 1,
         "sort_list" | "array_compact" | "most_frequent" | "array_text" | "print" => 1,
         "any_item" | "item_position" | "item_positions" | "replace_items" => {
-            if let [list, value, ..] = &mut call.args[..] {
-                unpad_constants(&mut [&mut *list, &mut *value], schema);
-                *value = compared(std::mem::take(value), schema, list, schema)?;
+            let [list, value, replacement @ ..] = &mut call.args[..] else { return Ok(None) };
+            unpad_constants(&mut [&mut *list, &mut *value], schema);
+            *value = compared(std::mem::take(value), schema, list, schema)?;
+            if is_varchar(list, schema) && width(value, schema)?.is_some() && name == "any_item" {
+                *list = unpadded(std::mem::take(list), schema)?;
+            }
+            if name != "replace_items" || width(list, schema)?.is_none() {
+                return Ok(None);
+            }
+            for kept in replacement.iter_mut().chain([list]).filter(|it| !is_quoted(it)) {
+                *kept = NAMED_CAST.call(vec![with_padding(std::mem::take(kept), schema)?]);
+            }
+            call.func = REPLACE_CHARACTERS.clone();
+            return Ok(Some(0));
+        }
+        "struct" | "__array_order" => {
+            for field in &mut call.args {
+                *field = as_field(std::mem::take(field), schema)?;
             }
             0
+        }
+        "get_field" if let [record, _] = &call.args[..] => {
+            let (record, field) = (record.get_type(schema)?, Expr::ScalarFunction(call.clone()));
+            let is_character = field.get_type(schema).is_ok_and(|own| is_padded(&record, &own));
+            return Ok(is_character.then_some(0));
         }
         _ => 0,
     };
@@ -190,16 +284,18 @@ fn carry_spaces(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<u
     Ok((is_padded && !matches!(name, "array_text" | "print")).then_some(0))
 }
 
-/// The items of the arrays of `char(n)` that a node unnests are of that type too.
+/// The items of the arrays of `char(n)` or `varchar` that a node unnests are of that type too.
 pub fn unnested(plan: LogicalPlan) -> Result<LogicalPlan> {
     let LogicalPlan::Unnest(node) = &plan else { return Ok(plan) };
     let mut values = columns(&node.schema);
     for (at, list) in &node.list_type_columns {
-        if padded_width(node.input.schema().field(*at)).is_some() {
-            let (items, at) =
-                (&list.output_column, node.schema.index_of_column(&list.output_column)?);
-            values[at] = named(as_character(items.clone().into(), 0, &node.schema)?, items);
-        }
+        let (lists, items) = (node.input.schema().field(*at), &list.output_column);
+        let marked = match padded_width(lists) {
+            Some(_) => as_character(items.clone().into(), 0, &node.schema)?,
+            None if is_varying(lists) => as_varchar(items.clone().into(), &node.schema)?,
+            None => continue,
+        };
+        values[node.schema.index_of_column(items)?] = named(marked, items);
     }
     if values == columns(&node.schema) { Ok(plan) } else { project(plan, values) }
 }
@@ -249,7 +345,7 @@ pub fn with_spaces(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// The same for some columns, by their positions.
 pub fn with_own_spaces(plan: LogicalPlan, is_meant: impl Fn(usize) -> bool) -> Result<LogicalPlan> {
     let schema = plan.schema().clone();
-    if schema.fields().iter().all(|it| padded_width(it).is_none() && field_widths(it).is_none()) {
+    if schema.fields().iter().all(|it| padded_width(it).is_none()) {
         return Ok(plan);
     }
     let shown = |(at, it): (usize, Column)| match is_meant(at) {
@@ -261,9 +357,6 @@ pub fn with_own_spaces(plan: LogicalPlan, is_meant: impl Fn(usize) -> bool) -> R
 
 /// A `char(n)` with its spaces, as patterns and printing see it.
 pub fn with_padding(value: Expr, schema: &DFSchema) -> Result<Expr> {
-    if let Some(widths) = widths_of_fields(&value, schema) {
-        return Ok(FIELDS_WITH_SPACES.call(vec![value, text(&widths)]));
-    }
     match (width(&value, schema)?, value) {
         (Some(TRIMMED), Expr::ScalarFunction(mut call)) => Ok(call.args.swap_remove(0)),
         (Some(width @ 1..TRIMMED), value) => {
@@ -291,9 +384,6 @@ pub fn collect_characters(
     is_distinct: bool,
     schema: &DFSchema,
 ) -> Result<Option<Finish>> {
-    if let Some(widths) = widths_of_fields(value, schema) {
-        return Ok(Some(Box::new(|list| with_widths(list, widths))));
-    }
     let mark = |list| TO_CHARACTER.call(vec![list, lit(0_i64)]);
     Ok(match width(value, schema)? {
         Some(_) if !holds_text(&value.get_type(schema)?) => None,
@@ -308,13 +398,18 @@ pub fn collect_characters(
     })
 }
 
+/// A text, or each of an array's, without the spaces at its end.
+fn unpadded(value: Expr, schema: &DFSchema) -> Result<Expr> {
+    match item_type(&value.get_type(schema)?) {
+        Some(_) => Ok(TRIM_ITEMS.call(vec![value])),
+        None => coerce(rtrim(vec![value]), schema),
+    }
+}
+
 /// A `char(n)` as plain text. The value stays, and its field no longer has a width.
 pub fn without_padding(value: Expr, schema: &DFSchema) -> Result<Expr> {
     match width(&value, schema)? {
-        Some(_) if item_type(&value.get_type(schema)?).is_some() => {
-            Ok(TRIM_ITEMS.call(vec![value]))
-        }
-        Some(_) => coerce(rtrim(vec![value]), schema),
+        Some(_) => unpadded(value, schema),
         None if is_varchar(&value, schema) => Ok(NAMED_CAST.call(vec![value])),
         None => Ok(value),
     }
@@ -356,10 +451,13 @@ pub fn like_pattern(pattern: Expr, schema: &DFSchema) -> Result<Expr> {
     }
 }
 
-/// `||` joins bytes to bytes, or text to the text of anything.
+/// `||` joins bytes to bytes, `jsonb` to `jsonb`, or text to the text of anything.
 pub fn concatenation(left: Expr, right: Expr, schema: &DFSchema) -> Result<Expr> {
     let operands = [(left.get_type(schema)?, left), (right.get_type(schema)?, right)];
     let is_open = |(own, operand): &(DataType, Expr)| own.is_null() || is_quoted(operand);
+    if operands.iter().all(|it| Json::of(&it.0) == Some(Json::Binary)) {
+        return Ok(JSON_JOINED.call(operands.map(|it| it.1).into()));
+    }
     let joins_bytes = operands.iter().any(|it| is_bytea(&it.0))
         && operands.iter().all(|it| is_bytea(&it.0) || is_open(it));
     if !joins_bytes && !operands.iter().any(|it| is_text(&it.0) || is_open(it)) {

@@ -12,7 +12,7 @@ use super::composite::for_quoted;
 use super::expr::convert;
 use super::implicit::{Meeting, is_quoted, is_untyped};
 use super::{numbers, time};
-use crate::functions::{holds_plain_numeric, item_type};
+use crate::functions::{holds_plain_numeric, is_padded, is_row, item_type};
 
 pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
     match (left, right) {
@@ -27,6 +27,9 @@ pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
 /// Converts the operands that DataFusion would convert otherwise.
 pub fn unify(mut operands: Vec<&mut Expr>, schema: &DFSchema, meeting: Meeting) -> Result<()> {
     super::text::unpad_constants(&mut operands, schema);
+    if !matches!(meeting, Meeting::Choice(_)) {
+        super::text::unpad_varchars(&mut operands, schema)?;
+    }
     let types =
         operands.iter().map(|operand| operand.get_type(schema)).collect::<Result<Vec<_>>>()?;
     meet(operands, &types, meeting)
@@ -90,7 +93,9 @@ fn holding_constants(target: DataType, operands: &[&mut Expr], types: &[DataType
 
 /// Of two timestamps' zones the first wins, so that a column can stay as it is.
 fn preferred(types: &[&DataType]) -> Option<DataType> {
-    if types.iter().any(|t| holds_plain_numeric(t)) {
+    if types.iter().any(|t| holds_plain_numeric(t))
+        || types.iter().all(|t| is_row(t)) && types.iter().any(|t| has_padded_field(t))
+    {
         return part_by_part(types);
     }
     if types.iter().all(|t| crate::functions::is_bytea(t)) {
@@ -116,7 +121,12 @@ fn preferred(types: &[&DataType]) -> Option<DataType> {
     Some(DataType::Timestamp(unit, zone))
 }
 
-/// For lists or structs. DataFusion finds no type for a plain `numeric` and another number inside them.
+fn has_padded_field(row: &DataType) -> bool {
+    matches!(row, DataType::Struct(fields) if fields.iter().any(|it| is_padded(row, it.data_type())))
+}
+
+/// For lists or structs. DataFusion finds no type for a plain `numeric` and another number inside them,
+/// and would take a `char(n)` for text.
 fn part_by_part(types: &[&DataType]) -> Option<DataType> {
     let common = |part: &dyn Fn(&DataType) -> Option<DataType>| {
         types.iter().try_fold(DataType::Null, |common, own| common_type(&common, &part(own)?))
@@ -125,12 +135,14 @@ fn part_by_part(types: &[&DataType]) -> Option<DataType> {
         return common(&|list| item_type(list).cloned()).map(|item| DataType::new_list(item, true));
     };
     let field = |name: &String| {
-        let own = common(&|record| match record {
+        let part = |record: &DataType| match record {
             DataType::Struct(fields) if fields.len() == first.len() => {
                 Some(fields.find(name)?.1.data_type().clone())
             }
             _ => None,
-        });
+        };
+        let mut padded = types.iter().filter_map(|it| part(it).filter(|own| is_padded(it, own)));
+        let own = common(&part).map(|own| padded.next().unwrap_or(own));
         own.map(|own| Field::new(name, own, true))
     };
     first.iter().map(|it| field(it.name())).collect::<Option<_>>().map(DataType::Struct)

@@ -88,7 +88,7 @@ impl Declared {
     pub fn mark(&self, field: Field) -> Field {
         match self.length.filter(|_| self.is_padded) {
             Some(width) => padded(field, width),
-            None if self.is_varying => varying(field),
+            None if self.is_varying => varying(field, Some(self.length.unwrap_or(0))),
             None => field,
         }
     }
@@ -111,9 +111,7 @@ impl Declared {
                 let each = inputs
                     .iter()
                     .map(|it| (it.schema().field(at), Self::by_column(it, at, context)));
-                let same =
-                    each.map(|(field, own)| (field.data_type().clone(), own)).all_equal_value();
-                return same.map_or(Self::COMPUTED, |(_, own)| own);
+                return common(each.map(|(field, own)| (Some(field.data_type().clone()), own)));
             }
             LogicalPlan::Projection(node) => node.expr[at].clone().unalias(),
             LogicalPlan::Aggregate(node) => {
@@ -155,9 +153,10 @@ impl Declared {
             Expr::ScalarSubquery(query) => {
                 Some(Self::by_column(&query.subquery, 0, &context.within(node.inputs())))
             }
-            Expr::Case(Case { when_then_expr, else_expr: Some(otherwise), .. }) => {
+            Expr::Case(Case { when_then_expr, else_expr, .. }) => {
                 let results = when_then_expr.iter().map(|(_, result)| &**result);
-                Some(Self::by_choice(results.chain([&**otherwise]), node, context))
+                let otherwise = else_expr.as_deref().cloned().unwrap_or_default();
+                Some(Self::by_choice([&otherwise].into_iter().chain(results), node, context))
             }
             Expr::ScalarFunction(call) if let Some(first) = call.args.first() => {
                 Some(match call.name() {
@@ -180,14 +179,16 @@ impl Declared {
         node: &LogicalPlan,
         context: &Context,
     ) -> Self {
-        let mut each =
-            values.into_iter().map(|it| (type_in(node, it), Self::by_value(it, node, context)));
-        each.all_equal_value().map_or(Self::COMPUTED, |(_, own)| own)
+        common(values.into_iter().map(|it| (type_in(node, it), Self::by_value(it, node, context))))
     }
 
     /// An array and its items share only what their types tell.
     fn of_items(self) -> Self {
-        if self == Self::default() { self } else { Self::COMPUTED }
+        if self == Self::default() {
+            self
+        } else {
+            Self { is_varying: self.is_varying, ..Self::COMPUTED }
+        }
     }
 
     fn by_cast(value: &Expr) -> Self {
@@ -274,6 +275,14 @@ fn shared_keys<'e>(condition: &'e Expr, column: &Expr) -> Option<[&'e Expr; 2]> 
         }
         _ => None,
     }
+}
+
+/// Of values that meet, each with its type. It is a `varchar` if the first that has a type is.
+fn common(parts: impl Iterator<Item = (Option<DataType>, Declared)>) -> Declared {
+    let parts = parts.collect_vec();
+    let first = parts.iter().find(|(own, _)| !matches!(own, Some(DataType::Null | DataType::Utf8)));
+    let is_varying = first.is_some_and(|(_, own)| own.is_varying);
+    parts.iter().all_equal_value().map_or(Declared { is_varying, ..Declared::COMPUTED }, |it| it.1)
 }
 
 /// A negative scale is stored as 0.
