@@ -8,6 +8,7 @@ mod arithmetic;
 mod composite;
 mod expr;
 mod floats;
+mod idle_casts;
 mod implicit;
 mod keys;
 mod math;
@@ -29,13 +30,14 @@ use datafusion::common::{
     Column, DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue, TableReference, not_impl_err,
     unqualified_field_not_found,
 };
-use datafusion::logical_expr::expr::{Cast, WindowFunction};
+use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
     Distinct, Expr, ExprSchemable, Join, Limit, LogicalPlan, Operator, Subquery, binary_expr, lit,
 };
 use pivotwell_protocol::SqlState;
 
 pub use self::expr::{coerce, compare, convert, has_order, is_comparison};
+pub use self::idle_casts::without_idle_casts;
 pub use self::implicit::is_quoted;
 pub use self::keys::field_has_spellings;
 pub use self::numbers::is_integer_series;
@@ -89,12 +91,20 @@ pub fn number_of_constant(constant: Expr) -> Option<Number> {
 
 /// The type that a column of a plan as written will have. Its outer references mean the `enclosing`
 /// rows, which are listed from the outermost.
-#[recursive::recursive]
 pub fn final_type(
     plan: &LogicalPlan,
     column: &Column,
     enclosing: &[Arc<LogicalPlan>],
 ) -> Result<DataType> {
+    Ok(final_field(plan, column, enclosing)?.data_type().clone())
+}
+
+#[recursive::recursive]
+fn final_field(
+    plan: &LogicalPlan,
+    column: &Column,
+    enclosing: &[Arc<LogicalPlan>],
+) -> Result<FieldRef> {
     let at = plan.schema().index_of_column(column)?;
     let source = match plan {
         // `INTERSECT` and `EXCEPT` have the types of both sides.
@@ -119,33 +129,14 @@ pub fn final_type(
         _ => None,
     };
     if let Some((input, column)) = source {
-        return final_type(input, &column, enclosing);
+        return final_field(input, &column, enclosing);
     }
     // Positions can change, since `grouping()` takes the id of the set away.
     let typed = typed_within(plan, enclosing).ok();
     let field = typed
         .as_ref()
         .and_then(|it| it.schema().maybe_index_of_column(column).map(|at| it.schema().field(at)));
-    Ok(field.unwrap_or(plan.schema().field(at)).data_type().clone())
-}
-
-/// `value` without its casts to a type that their operand has anyway. It reads the last of the `rows`.
-pub fn without_idle_casts(value: Expr, rows: &[Arc<LogicalPlan>]) -> Result<Expr> {
-    let Some((own, enclosing)) = rows.split_last() else { return Ok(value) };
-    let type_of = |operand: &Expr| {
-        let name = Column::from_name("operand");
-        let select = project(own.as_ref().clone(), vec![named(operand.clone(), &name)])?;
-        final_type(&select, &name, enclosing)
-    };
-    let is_idle = |node: &Cast| {
-        let to = node.field.data_type();
-        to.is_primitive() && !to.is_decimal() && type_of(&node.expr).is_ok_and(|own| own == *to)
-    };
-    let bare = value.transform_up(|part| match part {
-        Expr::Cast(node) if is_idle(&node) => Ok(Transformed::yes(*node.expr)),
-        other => Ok(Transformed::no(other)),
-    });
-    Ok(bare?.data)
+    Ok(field.unwrap_or(plan.schema().field(at)).clone())
 }
 
 fn typed_within(plan: &LogicalPlan, enclosing: &[Arc<LogicalPlan>]) -> Result<LogicalPlan> {
