@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, both_refuse, cases, ours, outcome, referee, servers
 
 __all__ = ["agree", "both_refuse", "ours", "referee", "servers"]
@@ -477,13 +476,35 @@ def test_q75_a_constant_in_a_row_before_a_subquery_keeps_its_zone(agree):
         SET TIME ZONE 'UTC'; SELECT * FROM q75r""")
 
 
-@known_issue("a char(n) lacks its padding in a row that CASE picks, and in max of arrays")
+TWO_WIDTHS = "(SELECT c, v::char(2) AS d FROM codes) z"
+
+
 @cases(
     stored="""CREATE TABLE q112 (x text); INSERT INTO q112
         SELECT CASE WHEN c = 'a' THEN ROW(c) END FROM codes; SELECT max(x) FROM q112""",
     greatest="SELECT max(ARRAY[c]) FROM codes",
+    square="SELECT min(ARRAY[ARRAY[c]]), max(ARRAY[ARRAY[c]]) FROM codes",
+    chosen=f"SELECT greatest(ARRAY[d], ARRAY[c]), least(ARRAY[c], ARRAY[d]) FROM {TWO_WIDTHS}",
+    replaced="""SELECT array_remove(ARRAY[c, 'z '], 'a'), array_replace(ARRAY[c, c], 'b ', 'y ')
+        FROM codes ORDER BY c""",
+    unnested=f"SELECT unnest(ARRAY[ROW(c), ROW(d)])::text FROM {TWO_WIDTHS} ORDER BY 1",
+    nested="SELECT ROW(ROW(c), ARRAY[c], v)::text FROM codes ORDER BY c",
+    united=f"""SELECT count(*), count(DISTINCT r), max(length(r::text))
+        FROM (SELECT ROW(c) AS r FROM codes UNION ALL SELECT ROW(d) FROM {TWO_WIDTHS}) y""",
+    distinct="SELECT array_agg(DISTINCT ARRAY[c]) FROM codes",
 )
 def test_q112_a_char_keeps_its_spaces_through_every_call(agree, sql):
+    agree(sql)
+
+
+@cases(
+    tie=f"SELECT least(c, d), greatest(d, c) FROM {TWO_WIDTHS} ORDER BY 1",
+    tab="SELECT greatest('a'::char(2), E'a\\t'::char(3))",
+    recursion="""WITH RECURSIVE r (x) AS
+        (SELECT c::bpchar FROM codes UNION SELECT x::char(2) FROM r) SELECT count(*) FROM r""",
+    beside_text="SELECT nullif(c, 'z'::text) FROM codes ORDER BY 1",
+)
+def test_q112_the_spaces_of_a_char_count_in_no_comparison(agree, sql):
     agree(sql)
 
 
@@ -491,14 +512,92 @@ def test_q113_an_internal_name_of_postgres_can_be_an_argument(agree):
     agree("SELECT round(numeric_exp(0::numeric(12, 0)))")
 
 
-@known_issue("grouping sets take a text or a numeric, and its cast to its own type, for two keys")
+def two_keys(value: str, cast: str) -> str:
+    return f"""SELECT (p, q)::text FROM (SELECT x, x::{cast}
+        FROM (SELECT {value} AS x FROM t, codes) y
+        GROUP BY GROUPING SETS ((x), (x::{cast})) OFFSET 0) z (p, q) ORDER BY 1"""
+
+
 @cases(text="text", plain="numeric", scaled="numeric(10, 2)")
 def test_q114_a_cast_that_changes_nothing_is_the_same_key(agree, sql):
     agree(f"""SELECT x, x::{sql} FROM (SELECT id::{sql} AS x FROM t) z
         GROUP BY GROUPING SETS ((x), (x::{sql})) ORDER BY 1, 2""")
 
 
-@known_issue("a stored name[] keeps items of over 63 bytes, which PostgreSQL cuts")
-def test_q115_a_stored_array_of_names_is_cut(agree):
-    agree("""CREATE TABLE q115 (x name[]); INSERT INTO q115 VALUES (ARRAY[repeat('a', 70)]);
-        SELECT length(x[1]) FROM q115""")
+@pytest.mark.parametrize(
+    "value, casts",
+    [
+        ("v", ["varchar(4)", "varchar(5)", "varchar", "text", "char(4)"]),
+        ("codes.c", ["char(4)", "char(5)", "bpchar", "text"]),
+        ("upper(v) || 'x'", ["text", "varchar", "name", '"char"']),
+        ("v::name", ["name", "text"]),
+        ("n", ["numeric(10, 2)", "numeric(11, 2)", "numeric"]),
+        ("n + 1", ["numeric", "numeric(11, 2)", "numeric(100, 2)"]),
+        ("coalesce(n, n)", ["numeric(10, 2)", "numeric"]),
+        ("ARRAY[n]", ["numeric(10, 2)[]"]),
+        ("ts::time(1)", ["time(1)", "time"]),
+        ("o", ["boolean"]),
+    ],
+)
+def test_q114_only_the_same_type_with_the_same_modifiers_is_one_key(agree, value, casts):
+    for cast in casts:
+        agree(two_keys(value, cast))
+
+
+LONG = "repeat('é', 40)"
+
+
+@cases(
+    declared="""CREATE TABLE q115 (x name[]); INSERT INTO q115 VALUES (ARRAY[repeat('a', 70)]);
+        SELECT length(x[1]) FROM q115""",
+    square=f"""CREATE TABLE q115a (x name[][]); INSERT INTO q115a VALUES (ARRAY[[{LONG}]]);
+        SELECT x[1][1] FROM q115a""",
+    default=f"""CREATE TABLE q115b (id int, x name[] DEFAULT ARRAY[{LONG}, NULL]);
+        INSERT INTO q115b VALUES (1); INSERT INTO q115b SELECT 2, array_agg({LONG}) FROM u;
+        SELECT x::text FROM q115b ORDER BY id""",
+    copied=f"""CREATE TABLE q115c AS SELECT array_agg(v::name) AS x, (ARRAY['a'::name])[1] AS y,
+            ARRAY['a'::name]::text[] AS z FROM codes WHERE false;
+        INSERT INTO q115c VALUES (ARRAY[{LONG}], {LONG}, ARRAY[{LONG}]);
+        SELECT x::text, y, z FROM q115c ORDER BY y""",
+    bytes="""CREATE TABLE q115d (x "char"[]); INSERT INTO q115d VALUES ('{abc,d}');
+        SELECT x::text, x[1]::int, x = '{az,d}', 'dz' = ANY (x), x @> '{dz}' FROM q115d""",
+    cast=f"SELECT x::name[]::text FROM (SELECT ARRAY[{LONG} || id] AS x FROM u) z",
+)
+def test_q115_a_stored_array_of_names_is_cut(agree, sql):
+    agree(sql)
+
+
+@cases(
+    cast="v::text::varchar",
+    constant="varchar 'a '",
+    choice="coalesce(v, 'z')",
+    case="CASE WHEN c = 'a' THEN v END",
+    subquery="(SELECT v)",
+    item="unnest(ARRAY[v])",
+    text="coalesce(v::text, v)",
+)
+def test_q120_a_computed_varchar_is_compared_with_a_char_as_one(agree, sql):
+    agree(f"""SELECT x = c, c IN (x, x), c BETWEEN x AND x, c = ANY (ARRAY[x]), nullif(x, c)
+        FROM (SELECT c, {sql} AS x FROM codes) z ORDER BY c""")
+
+
+@cases(
+    percentile="SELECT percentile_disc(1) WITHIN GROUP (ORDER BY ROW(a, b))::text FROM u",
+    mode="SELECT mode() WITHIN GROUP (ORDER BY ROW(NULL::int, a))::text FROM u",
+    counted="SELECT num_nulls(ROW(a), a), num_nonnulls(ROW(a), '1'::json) FROM u ORDER BY id",
+)
+def test_q121_a_row_with_a_null_field_is_a_value(agree, sql):
+    agree(sql)
+
+
+@cases(
+    document="SELECT concat('[1]'::jsonb, id), concat_ws('-', '{}'::json, NULL) FROM u ORDER BY id",
+    row="SELECT format('%s %L', ROW(c, 1), ARRAY[ROW(v)]), concat(ROW(c)) FROM codes ORDER BY c",
+    uuid="SELECT concat(md5(id::text)::uuid, 'a'::bytea) FROM u ORDER BY id",
+)
+def test_q122_concat_and_format_print_any_type(agree, sql):
+    agree(sql)
+
+
+def test_q123_distinct_on_takes_an_array_of_several_dimensions(agree):
+    agree("SELECT DISTINCT ON (x) x, id FROM (SELECT ARRAY[[a]] AS x, id FROM u) z ORDER BY x, id")
