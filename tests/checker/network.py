@@ -34,6 +34,9 @@ def obstacle() -> str | None:
 def is_available() -> bool:
     """A check that did not run is no pass, so only `PIVOTWELL_TEST_NETWORK=skip` makes it false."""
     why_not = obstacle()
+    # Skipping is off by default, since it would hide that no partition was tested. It lets the rest
+    # run, and the time that it saves was not measured. Turn it on only on a machine without root or
+    # `nft`. See journal/suspicions/suite.md.
     if why_not and os.environ.get("PIVOTWELL_TEST_NETWORK") != "skip":
         raise RuntimeError(
             f"partitions cannot be made: {why_not}. PIVOTWELL_TEST_NETWORK=skip leaves them out."

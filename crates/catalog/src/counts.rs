@@ -28,7 +28,8 @@ pub struct Count {
 pub struct Health {
     /// The latest, unless the statistics have changed since in a way that it cannot judge.
     pub count: Option<Count>,
-    /// If it was set for this table.
+    /// If it was set for this table. Otherwise `--auto-analyze` decides, which is off by default:
+    /// `pivotwell/src/operations.rs` has the reasons, and journal/timing.md the cost.
     pub auto_analyze: Option<bool>,
 }
 

@@ -78,6 +78,10 @@ pub struct Flags {
     #[arg(long, env = "PIVOTWELL_ALLOW_PATH", value_name = "PATH", value_delimiter = ',')]
     #[arg(default_value = ".")]
     allow_path: Vec<PathBuf>,
+    // Off by default. It gains reach and no speed, so nothing was measured. It is off because a new
+    // cluster has no users, and trusts whoever connects. Turn it on once there are a certificate
+    // and a user, and analysts work on other machines. journal/logins.md tells how they are then
+    // checked.
     /// Let clients connect from other machines too. It takes a certificate and a user.
     #[arg(long, env = "PIVOTWELL_PUBLIC")]
     public: bool,

@@ -11,6 +11,10 @@ const MAX_CONNECTIONS: usize = 10_000;
 
 #[derive(Args)]
 pub struct DoorFlags {
+    // Clients' TLS is off by default. It gains secrecy, and clients on other machines. What it
+    // costs them was not measured. It is off because only the operator can supply a certificate
+    // that clients trust. Turn it on for any client beyond loopback. See journal/client-protocol.md
+    // and journal/logins.md.
     /// The certificate that clients are shown, in PEM. Without it, they connect on loopback only.
     #[arg(long, env = "PIVOTWELL_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,

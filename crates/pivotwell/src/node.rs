@@ -94,6 +94,11 @@ pub struct WorkerFlags {
     /// Where other nodes reach it, if not at --listen.
     #[arg(long, env = "PIVOTWELL_ADVERTISE", value_name = "HOST:PORT")]
     advertise: Option<String>,
+    // Off by default. It gains a probe and metrics for each worker, and neither its gain nor its
+    // cost was measured. It is off because it opens one more port, and no one port suits several
+    // workers on a machine. Turn it on where a supervisor or a monitor asks each worker. No journal
+    // entry decides this, but journal/bugs/x23-time-and-metrics-tell-of-hidden-rows.md tells what
+    // metrics can give away.
     /// Where to serve /health, /ready and /metrics. Beyond loopback it is HTTPS. [default: nowhere]
     #[arg(long, env = "PIVOTWELL_WORKER_HTTP", value_name = "HOST:PORT")]
     http: Option<String>,
@@ -129,6 +134,10 @@ pub struct WorkerFlags {
 
 #[derive(Args)]
 struct NodeFlags {
+    // Off by default for a node that is started by itself, since all nodes must be given the same
+    // folder. It gains nodes on other machines, and keeps this machine's other users out. It cost
+    // about 0.5 s of processor for each GB shuffled (journal/membership.md). Turn it on unless the
+    // machine is yours alone. `pivotwell cluster` always does.
     /// A folder made by `pivotwell certificates`. Without it, the node listens on loopback only.
     #[arg(long, env = "PIVOTWELL_CERTIFICATES", value_name = "DIR")]
     certificates: Option<PathBuf>,

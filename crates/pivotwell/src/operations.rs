@@ -39,6 +39,12 @@ pub struct OperationFlags {
     /// tables. All together may take twice as much.
     #[arg(long, env = "PIVOTWELL_STATEMENT_MEMORY", value_name = "SIZE", default_value = "1GiB")]
     pub statement_memory: Bytes,
+    // Off by default. On, a catalog whose row counts lie mends itself, so later queries start from
+    // a true plan. That gain was not measured. It is off because each `ANALYZE` reads a whole table
+    // that nobody asked for, and queries correct their own plans anyway: it cost 53
+    // processor-seconds on TPC-H at scale 10 (journal/timing.md), and 42 s for one table on 240
+    // machines (journal/many-workers.md). Turn it on where tables grow and nobody analyzes them,
+    // and the workers have time to spare.
     /// Analyze a table when queries find its statistics wrong, unless ALTER TABLE says otherwise.
     #[arg(long, env = "PIVOTWELL_AUTO_ANALYZE", value_name = "BOOLEAN", action = ArgAction::Set)]
     #[arg(num_args = 0..=1, default_value_t = false, default_missing_value = "true")]

@@ -17,9 +17,20 @@ pub struct Settings {
     pub divergence_threshold: f64,
     /// The largest side that may be broadcast. `None` derives it from the workers' budget.
     pub broadcast_limit: Option<Bytes>,
+    /// Forcing one is off by default. It lets a test or a benchmark begin with a chosen plan, such
+    /// as the wrong broadcast in journal/memory-governor.md. No gain for a real query was measured,
+    /// and it overrules what the planner knows. Turn it on only to provoke or compare plans.
     pub join_strategy: JoinStrategy,
+    /// The written order is off by default, and serves the same end. No gain was measured, and it
+    /// skips the search that journal/join-order.md chose. Turn it on only to provoke or compare
+    /// plans.
     pub join_order: JoinOrder,
     /// Any number but 0 seeds legal pivots at random moments.
+    ///
+    /// Off by default. It makes a small cluster take paths that otherwise need a misestimate or
+    /// many workers, such as relays on a fifth of all stages (journal/many-workers.md). It is off
+    /// because those pivots only waste work. How much was not measured. Turn it on only to test
+    /// that no pivot changes an answer.
     pub pivot_chaos: u64,
 }
 

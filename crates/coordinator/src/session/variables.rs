@@ -23,6 +23,9 @@ const LONGEST_VALUE_BYTES: usize = 8 << 10;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Variables {
     pub settings: Settings,
+    /// Off by default, as in PostgreSQL, since no one time suits all queries, and a user's ceiling
+    /// of 12 h ends a runaway (journal/user-limits.md). It frees a forgotten query's place sooner,
+    /// which was not measured. Turn it on for users or tools whose answers are useless when late.
     pub statement_timeout: Option<Duration>,
     pub arrow_numeric: ArrowNumeric,
     /// Those of the open transaction.
@@ -35,6 +38,12 @@ pub struct Variables {
 }
 
 /// What a plain `numeric` is to a client of Flight SQL.
+///
+/// The wider two are off by default. Where the default keeps 11 of the 19 digits of 1 / 7e9,
+/// `Decimal256` keeps at least 16 digits of any value below 10³⁸, and `Exact` all. Their speed was
+/// not measured. They are off because DuckDB 1.5 refuses the first, and the second is no number to
+/// a client. Turn one on for a client that can read it, and needs very small or very large
+/// quotients. See journal/bugs/q62-a-numeric-leaves-with-20-decimals.md.
 #[derive(Clone, Copy, Default, Display, FromStr, Serialize, Deserialize)]
 #[display(rename_all = "lowercase")]
 pub enum ArrowNumeric {
