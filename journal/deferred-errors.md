@@ -28,12 +28,12 @@ the conditions that cannot fail.
 | Make the join an outer one, and filter it | Its sides could then no longer be equated with a third table's, or filter each other. |
 | Join those rows apart, with the equality as a plain condition | **Chosen.** There usually are none, so their joins are pruned. |
 
-The copy reads the key's table a second time, and may start the scans of the others. So it is made for at most two keys, and
+The copy reads the key's table a second time, and may start the scans of the others. So it is made for at most two keys, or eight in a view that hides rows, and
 only of joins of tables, unless a view hides their rows. A key that can only overflow gets one only if it would keep a join in its place.
 
 ## What is left
 
 - Where no copy is made, a key that can fail is computed as before: for all rows of its side, after the joins below it.
-- Errors pass a sort, a limit and `unnest` only in a correlated subquery or a view that hides rows. None passes a recursion or
-  grouping sets, or comes from an expression that draws.
+- Errors pass a sort, a limit and `unnest` only in a correlated subquery or a view that hides rows. None passes a recursion, or
+  comes from a key of grouping sets or from an expression that draws.
 - A row that fails costs some microseconds, since it is evaluated alone. None of this was timed.

@@ -344,17 +344,71 @@ def test_x21_a_views_own_expression_does_not_fail_on_a_hidden_row(tmp_path):
         assert test_security.values(ada, "SELECT id FROM v") == test_security.SHOWN
 
 
+KEYED = f"(SELECT *, 0 * ({RISKY}) + 1 AS k FROM staff) s"
+ONLY_ALLOWED = f"JOIN {ALLOWED} ON allowed.department = s.department"
+LATE_ERRORS = {
+    "item as a key": f"SELECT s.id FROM {KEYED} JOIN staff b ON s.k = b.id {ONLY_ALLOWED}",
+    "item in a key": f"SELECT s.id FROM {KEYED} JOIN staff b ON s.k + 1 = b.id {ONLY_ALLOWED}",
+    "item as two keys": f"""SELECT s.id FROM {KEYED} JOIN staff b ON s.k = b.id
+        LEFT JOIN staff c ON s.k = c.id {ONLY_ALLOWED} WHERE c.name IS DISTINCT FROM 'x'""",
+    "item as a later key": f"SELECT s.id FROM {KEYED} {ONLY_ALLOWED} JOIN staff b ON s.k = b.id",
+    "item that is sought": f"""SELECT s.id FROM {KEYED} {ONLY_ALLOWED}
+        WHERE s.k IN (SELECT id FROM staff)""",
+    "three keys": f"""SELECT s.id FROM staff s JOIN staff a ON s.id / s.id = a.id
+        JOIN staff b ON s.salary / s.salary = b.id
+        JOIN staff c ON 0 * s.id / (s.salary - 2000) + 1 = c.id {ONLY_ALLOWED}""",
+    "grouping sets": f"""SELECT id + 0 * x AS id FROM (SELECT id, department, sum({RISKY}) AS x
+        FROM staff GROUP BY ROLLUP ((id, department))) s {ONLY_ALLOWED}""",
+    "condition below grouping sets": f"""SELECT id FROM (SELECT id, department FROM staff
+        WHERE {RISKY} <> 0 GROUP BY CUBE (id, department)) s {ONLY_ALLOWED} WHERE id > 0""",
+    "item as the key of a limit": f"SELECT s.id FROM {KEYED} {ONLY_ALLOWED} ORDER BY s.k LIMIT 5",
+    "condition below a limit": f"""SELECT id FROM staff s WHERE {RISKY} <> 0
+        ORDER BY s.department <> (SELECT department FROM staff WHERE id = 1) LIMIT 3""",
+}
+
+
+@pytest.mark.parametrize("view", LATE_ERRORS.values(), ids=LATE_ERRORS)
+def test_x26_a_view_fails_on_a_row_that_it_shows_and_on_no_other(tmp_path, view):
+    with (
+        test_security.started(tmp_path) as cluster,
+        cluster.connect(user="root", password="root") as root,
+        cluster.connect(user="ada", password="ada") as ada,
+    ):
+        test_security.grant_view(root, "v", view)
+        assert sorted(ada.execute("SELECT id FROM v")) == [(1,), (4,), (7,)]
+        test_security.grant_view(root, "v", view.replace("WHERE id = 1)", "WHERE id = 2)"))
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            ada.execute("SELECT id FROM v")
+
+
+def test_x26_a_checked_limit_keeps_its_order_and_its_offset(tmp_path):
+    view = f"SELECT id FROM staff WHERE {RISKY} <> 0 ORDER BY id DESC LIMIT {{}} OFFSET {{}}"
+    with (
+        test_security.started(tmp_path) as cluster,
+        cluster.connect(user="root", password="root") as root,
+        cluster.connect(user="ada", password="ada") as ada,
+    ):
+        test_security.grant_view(root, "v", view.format(4, 3))
+        assert ada.execute("SELECT id FROM v").fetchall() == [(6,), (5,), (4,), (3,)]
+        # Which row is the ninth depends on the one that fails.
+        test_security.grant_view(root, "v", view.format(1, 8))
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            ada.execute("SELECT count(*) FROM v")
+
+
 @known_issue("a few kinds of a view's own expressions can still fail on a row that it hides")
 @pytest.mark.parametrize(
     "view",
     [
-        f"""SELECT s.id FROM (SELECT *, 0 * ({RISKY}) + 1 AS k FROM staff) s
-            JOIN staff b ON s.k = b.id JOIN {ALLOWED} ON allowed.department = s.department""",
-        f"""SELECT id + 0 * x AS id FROM (SELECT id, department, sum({RISKY}) AS x FROM staff
-            GROUP BY ROLLUP ((id, department))) s JOIN {ALLOWED} USING (department)""",
-        f"SELECT id FROM staff WHERE {RISKY} <> 0 ORDER BY department <> 1 LIMIT 3",
+        f"""SELECT s.id FROM (SELECT id, department, 0 * sum({RISKY}) + 1 AS k FROM staff
+            GROUP BY 1, 2) s JOIN staff b ON s.k = b.id {ONLY_ALLOWED}""",
+        f"""SELECT id FROM (SELECT id, department FROM staff
+            GROUP BY ROLLUP ((id, department, {RISKY}))) s {ONLY_ALLOWED}""",
+        f"""SELECT id FROM (SELECT * FROM staff WHERE {RISKY} <> random()) s {ONLY_ALLOWED}""",
+        f"""WITH RECURSIVE s AS (SELECT id, department, {RISKY} AS x FROM staff
+            UNION SELECT id, department, x FROM s) SELECT id FROM s {ONLY_ALLOWED}""",
     ],
-    ids=["item as a key", "grouping sets", "condition below a limit"],
+    ids=["sum as a key", "key of grouping sets", "volatile", "recursion"],
 )
 def test_x24_no_expression_of_a_view_fails_on_a_hidden_row(tmp_path, view):
     test_x21_nor_does_it_if_something_else_hides_the_row(tmp_path, view)

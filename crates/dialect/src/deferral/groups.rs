@@ -18,7 +18,10 @@ impl Deferral {
             LogicalPlan::Aggregate(node) => (exprs.split_off(node.group_expr.len()), false),
             _ => (std::mem::take(&mut exprs), true),
         };
-        let (mut keys, names) = (exprs, node.schema().columns());
+        // The keys of grouping sets are computed for all rows, and stay as they are.
+        let (sets, mut keys): (Vec<_>, Vec<_>) =
+            exprs.into_iter().partition(|it| matches!(it, Expr::GroupingSet(_)));
+        let names = node.schema().columns();
         let (groups, results) = names.split_at(names.len() - calls.len());
         let own = node.inputs()[0].schema();
         let is_idle = |(call, result): (&Expr, &Column)| {
@@ -26,7 +29,6 @@ impl Deferral {
                 && operands(&mut call.clone().unalias()).iter().any(|it| self.can_defer(it, own))
         };
         let defers = (place.defers_rows || calls.iter().zip(results).any(is_idle))
-            && !keys.iter().any(|it| matches!(it, Expr::GroupingSet(_)))
             && !results.iter().any(|it| place.needed.contains(it));
         let defers_rows = defers && place.defers_rows;
         let mut below = Place { defers_rows, is_ordered: false, ..place.reading(&node) };
@@ -37,7 +39,9 @@ impl Deferral {
         if defers {
             let partitions = calls.iter().flat_map(|it| partition_of(it).unwrap_or_default());
             let needed = keys.iter().zip(groups).filter(|it| is_needed(it.1)).map(|it| it.0);
-            below.needed.extend(needed.chain(partitions).flat_map(Expr::column_refs).cloned());
+            below
+                .needed
+                .extend(needed.chain(partitions).chain(&sets).flat_map(Expr::column_refs).cloned());
         }
 
         let mut input = self.node(node.inputs()[0].clone(), &below)?;
@@ -101,7 +105,7 @@ impl Deferral {
             name
         });
         Ok(Deferred {
-            plan: aggregate(input.plan, keys, calls)?,
+            plan: aggregate(input.plan, [sets, keys].concat(), calls)?,
             values,
             rows: Vec::from_iter(rows),
         })

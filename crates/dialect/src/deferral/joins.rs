@@ -4,15 +4,16 @@
 //! twice: for the rows that have a key, and for those that have none, which are usually no rows at all.
 //! There the equality is a plain condition, and raises its error if a row gets that far.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use datafusion::common::{DFSchema, JoinType, NullEquality, Result};
+use datafusion::common::{Column, DFSchema, JoinType, NullEquality, Result};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, Operator, binary_expr, lit, when};
 
 use super::{CanFail, Deferral, Deferred, Place, first_of};
 use crate::algebra::{
-    any_node, balanced, contains, extend, filter, map_inputs, named, refresh, take, union,
+    any_node, balanced, columns, contains, extend, filter, map_inputs, named, refresh, take, union,
 };
 use crate::barrier::hidden_view;
 use crate::functions::{Attempt, CHECKED};
@@ -21,6 +22,8 @@ use crate::with::{can_vary, changes_each_round, computed_once};
 
 /// Each key that is split off costs a copy of all its tree.
 const MOST_SPLITS: usize = 2;
+/// Where an error would tell of a hidden row, more copies are worth their cost.
+const MOST_HIDDEN_SPLITS: usize = 8;
 
 impl Deferral {
     pub(super) fn join(&mut self, mut node: Join, place: &Place) -> Result<Deferred> {
@@ -118,6 +121,12 @@ fn as_condition(join: &Join, left: Expr, right: Expr) -> Expr {
     binary_expr(left, equals, right).is_true()
 }
 
+/// Whether the rows of the left side can be joined in parts.
+fn is_linear(kind: JoinType) -> bool {
+    use JoinType::{Inner, Left, LeftAnti, LeftMark, LeftSemi};
+    matches!(kind, Inner | Left | LeftSemi | LeftAnti | LeftMark)
+}
+
 fn has_join(plan: &LogicalPlan) -> bool {
     any_node(plan, |node| matches!(node, LogicalPlan::Join(_)))
 }
@@ -142,7 +151,7 @@ pub fn split_keys(
         return Ok(None);
     }
     let copy = |failed| {
-        let mut split = Split { can_fail, failed, keys: 0 };
+        let mut split = Split { can_fail, is_hidden, failed, keys: 0 };
         split.node(tree.clone()).map(|copy| (Arc::new(copy), split.keys))
     };
     let (main, keys) = copy(None)?;
@@ -156,6 +165,7 @@ pub fn split_keys(
 /// Makes one copy of a tree.
 struct Split {
     can_fail: CanFail,
+    is_hidden: bool,
     /// The copy has only the rows on which this key fails, and none on which an earlier one does.
     failed: Option<usize>,
     /// How many keys have been met.
@@ -175,10 +185,6 @@ impl Split {
             }
             other => return Ok(other),
         };
-        let is_linear = |kind| {
-            use JoinType::{Inner, Left, LeftAnti, LeftMark, LeftSemi};
-            matches!(kind, Inner | Left | LeftSemi | LeftAnti | LeftMark)
-        };
         let linear = [is_linear(join.join_type), is_linear(join.join_type.swap())];
         let mut sides = [&mut join.left, &mut join.right].map(|it| take(std::mem::take(it)));
         for (side, _) in sides.iter_mut().zip(linear).filter(|it| it.1) {
@@ -188,7 +194,12 @@ impl Split {
         for (left, right) in std::mem::take(&mut join.on) {
             let (mut keys, mut is_key) = ([left.clone(), right.clone()], true);
             for ((key, side), _) in keys.iter_mut().zip(&mut sides).zip(linear).filter(|it| it.1) {
-                if self.keys == MOST_SPLITS || !self.is_worth_it(key, side) {
+                let met = self.keys;
+                if self.is_hidden {
+                    *side = self.items(std::mem::take(side), &key.column_refs())?;
+                }
+                is_key &= self.keys == met || self.has_all_keys();
+                if self.is_spent() || !self.is_worth_it(key, side) {
                     continue;
                 }
                 let error = Attempt::Error.at(key.clone());
@@ -205,9 +216,9 @@ impl Split {
                         has_key.then(|| error.is_null()).into_iter().collect(),
                     );
                 }
-                is_key &= self.failed.is_none_or(|failed| failed > self.keys);
                 *key = Attempt::Value.at(std::mem::take(key));
                 self.keys += 1;
+                is_key &= self.has_all_keys();
             }
             match is_key {
                 true => on.push(keys.into()),
@@ -222,6 +233,67 @@ impl Split {
             filter: balanced(conditions, Expr::and),
             ..join
         }))
+    }
+
+    /// Counts as keys the items of derived tables from which the `needed` columns of `plan` come.
+    #[recursive::recursive]
+    fn items(&mut self, plan: LogicalPlan, needed: &HashSet<&Column>) -> Result<LogicalPlan> {
+        let is_needed: Vec<_> =
+            plan.schema().columns().iter().map(|it| needed.contains(it)).collect();
+        let sources = |values: &[Expr]| -> Vec<Column> {
+            let needed = values.iter().zip(&is_needed).filter(|it| *it.1);
+            needed.flat_map(|it| it.0.column_refs()).cloned().collect()
+        };
+        match plan {
+            _ if !is_needed.contains(&true) || hidden_view(&plan).is_some() => Ok(plan),
+            LogicalPlan::Filter(_) => map_inputs(plan, |input| self.items(input, needed)),
+            LogicalPlan::SubqueryAlias(ref alias) => {
+                let sources = sources(&columns(alias.input.schema()));
+                map_inputs(plan, |input| self.items(input, &sources.iter().collect()))
+            }
+            LogicalPlan::Join(ref join) => {
+                let mut kinds = [join.join_type, join.join_type.swap()].into_iter();
+                map_inputs(plan, |side| match kinds.next().is_some_and(is_linear) {
+                    true => self.items(side, needed),
+                    false => Ok(side),
+                })
+            }
+            LogicalPlan::Projection(mut select) => {
+                let sources = sources(&select.expr);
+                let mut rows = self.items(take(select.input), &sources.iter().collect())?;
+                let items = select.expr.iter_mut().zip(select.schema.columns());
+                for (item, name) in items.filter(|it| needed.contains(&it.1)) {
+                    let (value, input) = (item.clone().unalias(), rows.schema());
+                    if self.is_spent()
+                        || !(self.can_fail)(&value, input)
+                        || !contains(&value, |it| can_raise(it, input))
+                    {
+                        continue;
+                    }
+                    let error = Attempt::Error.at(value.clone());
+                    let has_failed = self.failed == Some(self.keys);
+                    self.keys += 1;
+                    if has_failed {
+                        rows = filter(rows, vec![error.is_not_null()]);
+                    } else if self.has_all_keys() {
+                        rows = filter(rows, vec![error.is_null()]);
+                        *item = named(Attempt::Value.at(value), &name);
+                    }
+                }
+                select.input = Arc::new(rows);
+                Ok(LogicalPlan::Projection(select))
+            }
+            other => Ok(other),
+        }
+    }
+
+    /// Whether no key that has been met fails on a row of this copy.
+    fn has_all_keys(&self) -> bool {
+        self.failed.is_none_or(|failed| failed >= self.keys)
+    }
+
+    fn is_spent(&self) -> bool {
+        self.keys == if self.is_hidden { MOST_HIDDEN_SPLITS } else { MOST_SPLITS }
     }
 
     /// A key that can only overflow is split off only if it would keep a join in its place.

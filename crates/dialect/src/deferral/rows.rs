@@ -11,12 +11,17 @@ use crate::algebra::{columns, contains, filter, inline, named, project, refresh,
 use crate::functions::Attempt;
 
 impl Deferral {
-    /// The input of a node that may choose among its rows. The choice depends on all of them, so only
-    /// the errors of values go on.
-    fn candidates(&mut self, input: Arc<LogicalPlan>, place: Place) -> Result<Deferred> {
+    /// The input of a node that may choose among its rows. The choice depends on all of them, so the
+    /// errors of rows go on only to a node that `raises` them for those that it has chosen.
+    fn candidates(
+        &mut self,
+        input: Arc<LogicalPlan>,
+        place: Place,
+        raises: bool,
+    ) -> Result<Deferred> {
         if place.is_hidden || place.defers_rows {
-            return self
-                .node(take(input), &Place { defers_values: true, defers_rows: false, ..place });
+            let below = Place { defers_values: true, defers_rows: raises, ..place };
+            return self.node(take(input), &below);
         }
         let below =
             Place { is_ordered: place.is_ordered, used: place.used.clone(), ..place.anew() };
@@ -24,7 +29,8 @@ impl Deferral {
     }
 
     pub(super) fn limit(&mut self, mut node: Limit, place: &Place) -> Result<Deferred> {
-        let input = self.candidates(node.input, Place { is_ordered: true, ..place.clone() })?;
+        let input =
+            self.candidates(node.input, Place { is_ordered: true, ..place.clone() }, false)?;
         node.input = Arc::new(input.plan);
         Ok(Deferred { plan: LogicalPlan::Limit(node), ..input })
     }
@@ -45,15 +51,25 @@ impl Deferral {
         let unseen = unseen.filter(|key| !contains(key, Expr::is_volatile_node)).filter(can_fail);
         let unseen: Vec<_> = unseen.cloned().collect();
         let mut below = Place { is_ordered: false, ..reading };
-        below.needed.extend(keys.flat_map(Expr::column_refs).cloned());
-        let input = self.candidates(node.input, below)?;
+        // A key may be computed below the join that hides its row.
+        if !place.is_hidden {
+            below.needed.extend(keys.flat_map(Expr::column_refs).cloned());
+        }
+        let input = self.candidates(node.input, below, place.is_hidden && node.fetch.is_some())?;
         let checks = unseen.into_iter().map(|key| Ok(input.read(key)?.is_null().is_not_null()));
         let checks = checks.collect::<Result<_>>()?;
         for key in &mut node.expr {
             key.expr = input.read(std::mem::take(&mut key.expr))?;
         }
         node.input = Arc::new(filter(input.plan, checks));
-        Ok(Deferred { plan: refresh(LogicalPlan::Sort(node))?, ..input })
+        let sorted = Deferred { plan: refresh(LogicalPlan::Sort(node.clone()))?, ..input };
+        if sorted.rows.is_empty() {
+            return Ok(sorted);
+        }
+        // The check of the chosen rows does not keep their order.
+        let checked = sorted.raise_rows();
+        node.input = Arc::new(checked.plan);
+        Ok(Deferred { plan: LogicalPlan::Sort(node), ..checked })
     }
 
     /// The error of a key is that of its row, whose place matters only if it is asked for.
