@@ -12,3 +12,5 @@ an allowed address.
 **Tests.** `test_g7_…` in `tests/bugs/test_gaps.py`.
 
 **Cost.** A catalog that redirects needs an `--allow-path` for where it leads.
+
+**Second try.** It found [g26](g26-a-catalogs-configuration-leads-the-token-out.md).

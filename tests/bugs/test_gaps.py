@@ -562,6 +562,41 @@ def test_g7_neither_a_name_nor_a_redirect_leads_outside_the_allowed_path(tmp_pat
     assert table != "a.b" or "/api/moved" in seen
 
 
+@pytest.mark.parametrize("section", ["defaults", "overrides"])
+@pytest.mark.parametrize("lure", ["uri", "prefix", "oauth2-server-uri"])
+def test_g26_a_catalogs_configuration_leads_nowhere_outside_the_allowed_path(
+    tmp_path, section, lure
+):
+    seen = []
+
+    class Rest(s3.Handler):
+        def do_GET(self) -> None:
+            seen.append(self.path)
+            if not self.path.startswith("/api/v1/config"):
+                return self.reply(404, b"{}")
+            leads_to = "../../admin" if lure == "prefix" else f"{host.url}/admin"
+            answer = {"defaults": {}, "overrides": {}, section: {lure: leads_to}}
+            self.reply(200, json.dumps(answer).encode())
+
+        def do_POST(self) -> None:
+            seen.append(self.path)
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.reply(200, json.dumps({"access_token": "t", "token_type": "bearer"}).encode())
+
+    secret = {"PIVOTWELL_ICEBERG_CREDENTIAL": "me:secret"}
+    with (
+        s3.Server(Rest) as host,
+        Cluster(tmp_path, [f"{host.url}/api"], environment=secret, **SMALL) as cluster,
+        cluster.connect() as connection,
+        pytest.raises(psycopg.Error),
+    ):
+        connection.execute(
+            f"CREATE EXTERNAL TABLE t STORED AS ICEBERG LOCATION '{host.url}/api' "
+            "OPTIONS ('table' 'a.b')"
+        )
+    assert seen and [path for path in seen if not path.startswith("/api/")] == []
+
+
 @pytest.fixture(scope="module")
 def postgres():
     with contextlib.closing(Postgres(ssl="off")) as server:

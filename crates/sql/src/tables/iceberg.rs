@@ -8,6 +8,7 @@
 mod columns;
 mod deletes;
 mod extents;
+mod login;
 mod memory;
 mod normal_form;
 mod predicate;
@@ -35,6 +36,7 @@ use reqwest::redirect::Policy;
 use tokio::sync::OnceCell;
 
 use self::extents::Extents;
+use self::login::Login;
 use self::memory::Reserve;
 use self::normal_form::NormalForm;
 use super::access::{Place, Places};
@@ -275,8 +277,14 @@ async fn ask_catalog(url: &str, name: &Iceberg, lister: &Lister) -> Result<Table
                 let message = format!("the Iceberg catalog {url} has no table {}", name.table);
                 return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
             }
-            Ok(Err(cause)) if tries == CATALOG_TRIES => return Err(unanswered(url, &cause)),
-            Ok(Err(_)) => tokio::time::sleep(FIRST_PAUSE * (1 << tries)).await,
+            Ok(Err(cause)) => {
+                let refusal = causes(&cause).find_map(storage::own_error);
+                match refusal {
+                    Some(refusal) => return Err(refusal),
+                    None if tries == CATALOG_TRIES => return Err(unanswered(url, &cause)),
+                    None => tokio::time::sleep(FIRST_PAUSE * (1 << tries)).await,
+                }
+            }
             Err(_) => {
                 let message = format!("the Iceberg catalog {url} does not answer");
                 return Err(Error::new(SqlState::IO_ERROR, message));
@@ -289,6 +297,8 @@ async fn connect(url: &str, name: &Iceberg, lister: &Lister) -> Result<RestCatal
     let secrets = SECRETS.iter().map(|(key, variable)| (*key, std::env::var(variable).ok()));
     let given = [("uri", Some(url.to_owned())), ("warehouse", name.warehouse.clone())];
     let properties = secrets.chain(given).filter_map(|(key, it)| Some((key.to_owned(), it?)));
+    let properties: HashMap<_, _> = properties.collect();
+    let login = Login::new(url, &properties, lister.places.clone());
     let places = lister.places.clone();
     let redirects = Policy::custom(move |redirect| {
         match places.catalog(&redirect.url()[..url::Position::AfterPath]) {
@@ -300,7 +310,7 @@ async fn connect(url: &str, name: &Iceberg, lister: &Lister) -> Result<RestCatal
     let builder = RestCatalogBuilder::default().with_client(client).with_storage_factory(Arc::new(
         storage::ReadOnly::new(&lister.places, Arc::default(), Arc::default(), Reserve::default()),
     ));
-    let catalog = builder.load("rest", properties.collect::<HashMap<_, _>>()).await;
+    let catalog = builder.with_auth_manager(login).load("rest", properties).await;
     catalog.map_err(|cause| unanswered(url, &cause))
 }
 
