@@ -609,3 +609,17 @@ def test_k42_a_view_does_not_commit_once_its_table_has_been_made_again(cluster, 
         db.execute("DROP TABLE k42_again CASCADE; CREATE TABLE k42_again (z int)")
         with pytest.raises(psycopg.errors.SerializationFailure):
             other.execute("COMMIT")
+
+
+def test_k65_a_pool_of_asyncpg_takes_its_connection_back(cluster, db):
+    async def run():
+        async with asyncpg.create_pool(cluster.url, min_size=1, max_size=1) as pool:
+            async with pool.acquire() as connection:
+                await connection.execute("SET application_name = 'first'")
+                pid = connection.get_server_pid()
+            async with pool.acquire() as connection:
+                assert connection.get_server_pid() == pid
+                assert await connection.fetchval("SHOW application_name") != "first"
+            assert await pool.fetchval("SELECT count(*) FROM t") == 2
+
+    asyncio.run(run())

@@ -283,7 +283,6 @@ fn classify(parsed: Parsed) -> Result<Option<Command>> {
         }
         Discard { object_type: ast::DiscardObject::ALL } => Some(Command::DiscardAll),
         Discard { .. } => Some(Command::Nothing("DISCARD".into())),
-        UNLISTEN { .. } => Some(Command::Nothing("UNLISTEN".into())),
         _ => None,
     })
 }

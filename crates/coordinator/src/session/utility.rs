@@ -27,6 +27,7 @@ pub fn parse(piece: &Piece) -> Result<Option<Command>> {
         "COPY" => copy_out::parse,
         "CREATE" | "DROP" => views::parse,
         "PREPARE" | "EXECUTE" => prepared::parse,
+        "UNLISTEN" => |parser, _| unlisten(parser).map(Some),
         "SET" | "RESET" | "SHOW" | "FETCH" | "MOVE" | "BEGIN" | "START" | "COMMIT" | "END"
         | "ROLLBACK" | "ABORT" | "SAVEPOINT" | "RELEASE" => |parser, _| simple(parser).map(Some),
         _ => return Ok(None),
@@ -149,6 +150,15 @@ fn fetch(parser: &mut Parser, skip: bool) -> Result<Command> {
     let _ = parser.parse_one_of_keywords(&[K::FROM, K::IN]);
     let name = folded(&parser.parse_identifier().map_err(syntax)?);
     Ok(Command::Fetch { name, count, skip })
+}
+
+/// Nothing can be listened to. Pools send this whenever they take a connection back.
+fn unlisten(parser: &mut Parser) -> Result<Command> {
+    parser.advance_token();
+    if !parser.consume_token(&Token::Mul) {
+        parser.parse_identifier().map_err(syntax)?;
+    }
+    Ok(Command::Nothing("UNLISTEN".into()))
 }
 
 pub fn syntax(error: ParserError) -> Error {

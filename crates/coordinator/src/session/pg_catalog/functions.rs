@@ -89,6 +89,7 @@ static FUNCTIONS: &[Function] = &[
     number("pg_backend_pid", |call| Ok(Some(call.snapshot.viewer.pid.into()))),
     Function { name: "pg_cancel_backend", kernel: Kernel::Signal(SignalKind::Cancel) },
     Function { name: "pg_terminate_backend", kernel: Kernel::Signal(SignalKind::Terminate) },
+    text("pg_advisory_unlock_all", |_| Ok(Some(String::new()))),
     truth("pg_is_in_recovery", |_| Some(false)),
     text("pg_client_encoding", |_| Ok(Some("UTF8".into()))),
     text("pg_encoding_to_char", |_| Ok(Some("UTF8".into()))),
