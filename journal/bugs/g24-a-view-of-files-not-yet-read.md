@@ -10,3 +10,5 @@ file's rows without the column, and keeps its columns for good. It was found in 
 **Test.** `test_g24_…` in `tests/bugs/test_files.py`.
 
 **Cost.** Such a `CREATE VIEW` lists its tables' files, and waits for the footers that have not been read.
+
+**Second try.** It found [g25](g25-a-new-view-takes-a-name-from-the-wrong-table.md).

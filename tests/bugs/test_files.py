@@ -1239,3 +1239,32 @@ def test_f29_a_boolean_says_whether_a_column_of_fastparquets_is_optional(db, tmp
     (tmp_path / "a.parquet").write_bytes(forged(file, *changes))
     attach(db, tmp_path)
     assert rows(db, "SELECT a, b FROM t") == [(1, None)]
+
+
+@pytest.mark.parametrize(
+    ("query", "expected"),
+    [
+        ("SELECT (SELECT max(city) FROM t) AS c FROM (VALUES ('Rome')) r (city)", "Oslo"),
+        ("SELECT r.s FROM (SELECT id, s FROM t) r WHERE id = 2", "{a: 1, b: 7}"),
+        ("SELECT s FROM t WHERE id = 2", "{a: 1, b: 7}"),
+        ("SELECT min(id), 7 AS city FROM t GROUP BY city ORDER BY 1 DESC", "2"),
+    ],
+)
+def test_g25_a_new_view_means_what_its_query_means(db, tmp_path, query, expected):
+    write(tmp_path / "a.parquet", id=[1], s=[{"a": 1}])
+    attach(db, tmp_path)
+    write(tmp_path / "b.parquet", id=[2], s=[{"a": 1, "b": 7}], city=["Oslo"])
+    with db.transaction(force_rollback=True):
+        db.execute(f"CREATE VIEW v AS {query}")
+        assert db.pgconn.exec_(b"SELECT * FROM v").get_value(0, 0) == expected.encode()
+
+
+def test_f40_a_folder_gives_a_plain_numeric_all_of_its_digits(db, tmp_path):
+    rates = ["0.123456789012345678901234567", "1.50", "12345678901234567890123456789012"]
+    for number, rate in enumerate(rates):
+        write(tmp_path / f"rate={rate}/a.parquet", id=[number])
+    attach(db, tmp_path, "(id bigint, rate numeric)", options="PARTITIONED BY (rate)")
+    assert rows(db, "SELECT rate::text FROM t ORDER BY id") == [(rate,) for rate in rates]
+    assert rows(db, "SELECT id FROM t WHERE rate = 1.5") == [(1,)]
+    assert rows(db, f"SELECT id FROM t WHERE rate = {rates[0]}") == [(0,)]
+    assert rows(db, "SELECT id FROM t WHERE rate > 2") == [(2,)]

@@ -103,7 +103,7 @@ impl Request {
     /// For a query that is not run now, and so lists no files. Its errors are for describing to find.
     pub async fn look_for_columns(mut self) -> Result<()> {
         match self.pin().await {
-            Ok(_) => self.host.tables.look_for_all_columns(&self.pinned),
+            Ok(_) => self.host.tables.look_for_wanted_columns(&self.pinned),
             Err(_) => Ok(()),
         }
     }

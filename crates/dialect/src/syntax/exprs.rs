@@ -378,12 +378,9 @@ pub fn beyond_decimals(written: &DataType) -> Option<(i16, i16)> {
     (!is_held).then_some((precision as i16, scale as i16))
 }
 
-/// The names of folders are read in Arrow's types.
 pub fn with_final_numerics(table: &mut CreateExternalTable) {
     for column in &mut table.columns {
-        if !table.table_partition_cols.contains(&folded(&column.name))
-            && let Some(plain) = of_plain_numerics(&column.data_type)
-        {
+        if let Some(plain) = of_plain_numerics(&column.data_type) {
             column.data_type = plain;
         }
     }

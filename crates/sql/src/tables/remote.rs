@@ -217,9 +217,14 @@ impl RemoteTables {
         self.ask(Question::Grow(self.names_in(statements).unwrap_or_default()))
     }
 
-    /// Only if the statements take columns without naming them, as a `*` does.
-    pub fn look_for_all_columns(&self, statements: &[Statement]) -> Result<()> {
-        if Wanted::by(statements).is_all { self.look_for_columns(statements) } else { Ok(()) }
+    /// Only those of the pinned tables in which a new column would change what `statements` mean.
+    pub fn look_for_wanted_columns(&self, statements: &[Statement]) -> Result<()> {
+        let (wanted, mut names) = (Wanted::by(statements), self.names_in(statements)?);
+        names.retain(|name| {
+            let tables = self.0.tables.lock();
+            tables.get(name).is_some_and(|it| wanted.can_grow(name, &it.definition.schema))
+        });
+        self.ask(Question::Grow(names))
     }
 
     fn names_in(&self, statements: &[Statement]) -> Result<Vec<String>> {

@@ -15,7 +15,7 @@ use pivotwell_dialect::folded;
 #[derive(Default)]
 pub(super) struct Wanted {
     /// There is a `*`, or something else that takes columns without their names.
-    pub is_all: bool,
+    is_all: bool,
     names: HashSet<String>,
     /// By table, the bare names that would mean its column if it had one, and else mean something
     /// further out: those in a subquery that reads it, and those of `GROUP BY`.
