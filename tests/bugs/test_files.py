@@ -1268,3 +1268,40 @@ def test_f40_a_folder_gives_a_plain_numeric_all_of_its_digits(db, tmp_path):
     assert rows(db, "SELECT id FROM t WHERE rate = 1.5") == [(1,)]
     assert rows(db, f"SELECT id FROM t WHERE rate = {rates[0]}") == [(0,)]
     assert rows(db, "SELECT id FROM t WHERE rate > 2") == [(2,)]
+
+
+@pytest.mark.parametrize(
+    ("value", "column"),
+    [
+        ("timestamp '2020-07-01 23:30'", "timestamptz"),
+        ("date '2020-07-01'", "timestamptz"),
+        ("'2020-07-01 23:30'::text", "timestamptz"),
+        ("timestamptz '2020-07-01 01:30+00'", "timestamptz"),
+        ("timestamptz '2020-07-01 01:30+00'", "date"),
+        ("timestamptz '2020-07-01 01:30+00'", "time"),
+        ("timestamptz '2020-07-01 01:30+00'", "timestamp"),
+        ("timestamptz '2020-07-01 01:30+00'", "text"),
+        ("ARRAY[timestamp '2020-07-01 23:30', NULL]", "timestamptz[]"),
+        ("ARRAY[timestamptz '2020-07-01 01:30+00']", "date[]"),
+    ],
+)
+def test_f41_a_load_of_parquet_converts_in_the_sessions_zone(db, tmp_path, value, column):
+    db.execute(f"COPY (SELECT {value} AS v) TO '{tmp_path}/a.parquet'")
+    with db.transaction(force_rollback=True):
+        db.execute(f"SET timezone = 'America/New_York'; CREATE TABLE loaded (v {column})")
+        db.execute(f"COPY loaded FROM '{tmp_path}/a.parquet'")
+        assert rows(db, "SELECT v::text FROM loaded") == rows(db, f"SELECT {value}::{column}::text")
+
+
+def test_f41_each_file_and_each_folder_is_converted_as_what_it_is(db, tmp_path):
+    noon = dt.datetime(2020, 7, 1, 12)
+    write(tmp_path / "day=2020-07-01/a.parquet", v=[noon])
+    write(tmp_path / "day=2020-07-01/b.parquet", v=[noon.replace(tzinfo=dt.timezone.utc)])
+    with db.transaction(force_rollback=True):
+        db.execute("SET timezone = 'America/New_York'")
+        db.execute("CREATE TABLE loaded (v timestamptz, day timestamptz)")
+        db.execute(f"COPY loaded FROM '{tmp_path}/' (FORMAT parquet)")
+        assert rows(db, "SELECT v::text, day::text FROM loaded ORDER BY 1") == [
+            ("2020-07-01 08:00:00-04", "2020-07-01 00:00:00-04"),
+            ("2020-07-01 12:00:00-04", "2020-07-01 00:00:00-04"),
+        ]

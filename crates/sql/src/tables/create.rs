@@ -138,6 +138,7 @@ async fn define_parquet(
     let given = Arc::clone(&table.schema);
     unify_names(&mut files, &given, partitioned_by, &footers);
     let in_folders = partitions(&files, partitioned_by)?;
+    let given = schema::before_zones(&given, &footers, &in_folders)?;
     table.declared = given.fields().iter().any(|field| !partitioned_by.contains(field.name()));
     table.schema = match table.declared {
         true => schema::declare(&given, &footers, &in_folders, footers.len() == files.len())?,

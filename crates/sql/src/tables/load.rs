@@ -13,6 +13,7 @@ use pivotwell_protocol::{Format, Result};
 
 use super::ddl::parse_name;
 use super::remote::RemoteTables;
+use super::schema::IN_A_ZONE;
 use super::{Insertion, PinnedTable, Tables, create};
 
 /// The id of the table of a load's files.
@@ -71,6 +72,11 @@ fn as_written(schema: &Schema, is_csv: bool, is_in_utc: bool) -> Arc<Schema> {
             || is_csv && (own.is_nested() || *own == UUID || needs_cast(own)) =>
         {
             Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8View))
+        }
+        _ if !is_csv && !is_in_utc => {
+            let mut field = field.as_ref().clone();
+            field.metadata_mut().insert(IN_A_ZONE.into(), String::new());
+            Arc::new(field)
         }
         _ => field.clone(),
     });

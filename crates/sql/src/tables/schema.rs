@@ -20,6 +20,8 @@ use super::footer::Footer;
 
 /// In the metadata of a column whose type was not taken from the files, which are cast to it.
 pub const DECLARED: &str = "pivotwell:declared";
+/// In that of a column which is loaded in a session's time zone. See [`before_zones`].
+pub const IN_A_ZONE: &str = "pivotwell:in_a_zone";
 
 /// The columns of all files, in the order in which they first appear.
 pub fn infer(footers: &[Arc<Footer>]) -> Result<SchemaRef> {
@@ -49,6 +51,66 @@ pub fn infer(footers: &[Arc<Footer>]) -> Result<SchemaRef> {
         }
     }
     Ok(Arc::new(Schema::new(fields)))
+}
+
+/// A scan converts in UTC. So a column that is [`IN_A_ZONE`] keeps the files' type wherever the zone
+/// would matter, and is cast later.
+pub fn before_zones(
+    given: &Schema,
+    footers: &[Arc<Footer>],
+    in_folders: &[Field],
+) -> Result<SchemaRef> {
+    let read = |field: &FieldRef| {
+        let mut field = Field::clone(field);
+        if field.metadata_mut().remove(IN_A_ZONE).is_none() {
+            return Ok(field);
+        }
+        let in_files =
+            footers.iter().filter_map(|it| Some(it.schema.fields().find(field.name())?.1));
+        let found = in_files.map(|it| column_type(it.data_type())).filter(|it| !it.is_null());
+        let named = in_folders.iter().find(|it| it.name() == field.name());
+        let found = found.chain(named.map(|_| DataType::Utf8View));
+        let wanted = field.data_type();
+        let kinds = found.map(|own| before_zone(&own, wanted)).unique().collect_vec();
+        let data_type = match &kinds[..] {
+            [] => wanted.clone(),
+            [only] => only.clone(),
+            // Text tells an instant from a time of day, file by file.
+            _ if is_instant(wanted) => DataType::Utf8View,
+            _ => {
+                let message = format!("only some files have a time zone in \"{}\"", field.name());
+                return Err(Error::new(SqlState::DATATYPE_MISMATCH, message)
+                    .with_hint("Load each kind of file by itself."));
+            }
+        };
+        Ok(field.with_data_type(data_type))
+    };
+    Ok(Arc::new(Schema::new(given.fields().iter().map(read).collect::<Result<Vec<_>>>()?)))
+}
+
+/// `wanted`, but for the parts to which only a time zone leads from `own`.
+fn before_zone(own: &DataType, wanted: &DataType) -> DataType {
+    use DataType::*;
+    let is_local = |it: &DataType| it.is_string() || it.is_temporal() && !is_instant(it);
+    match (own, wanted) {
+        (List(own), List(item)) => {
+            let data_type = before_zone(own.data_type(), item.data_type());
+            List(Field::clone(item).with_data_type(data_type).into())
+        }
+        (Struct(own), Struct(fields)) => Struct(Fields::from_iter(fields.iter().map(|field| {
+            let (_, own) = own.find(field.name()).unwrap_or((0, field));
+            Field::clone(field).with_data_type(before_zone(own.data_type(), field.data_type()))
+        }))),
+        (Timestamp(_, zone), _) if is_instant(own) && is_local(wanted) => {
+            Timestamp(TimeUnit::Microsecond, zone.clone())
+        }
+        _ if is_local(own) && is_instant(wanted) => own.clone(),
+        _ => wanted.clone(),
+    }
+}
+
+fn is_instant(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(_, Some(_)))
 }
 
 /// At any depth.
