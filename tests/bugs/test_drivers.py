@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import datetime
+import subprocess
+import time
 import uuid
 from decimal import Decimal
 
@@ -13,7 +15,9 @@ import pyarrow as pa
 import pyarrow.parquet
 import pytest
 
+from harness import maven
 from harness.cluster import Cluster, wait_until
+from tests.bugs import on_each_catalog
 
 SMALL = {"workers": 2, "slots": 2, "memory": "512MiB", "disk": "512MiB"}
 #: 40 MB, which is more than waits for a reader.
@@ -320,3 +324,82 @@ def test_k61_json_inside_another_value_reaches_the_client_as_text(cluster, db, r
     assert db.execute(sql).fetchall() == [([[1], None], "{a: [2]}")]
     with over_flight(cluster) as connection:
         assert ask(connection, sql) == [(["[1]", None], {"a": "[2]"})]
+
+
+@pytest.mark.parametrize("how", ["executemany", "prepared"])
+def test_k66_an_update_of_adbc_without_parameters_runs(cluster, db, how):
+    url, sql = f"grpc://{cluster.addresses['flight']}", "INSERT INTO t VALUES (2)"
+    with adbc.connect(url, autocommit=True) as connection, connection.cursor() as cursor:
+        if how == "executemany":
+            cursor.executemany(sql, [()])
+        else:
+            cursor.adbc_prepare(sql)
+            cursor.adbc_statement.execute_update()
+        cursor.executemany("INSERT INTO t VALUES (?)", [])
+    assert db.execute("SELECT a FROM t ORDER BY a").fetchall() == [(1,), (2,)]
+
+
+UPDATES = """
+import java.sql.*;
+public class Updates {
+    public static void main(String[] arguments) throws Exception {
+        String url = "jdbc:arrow-flight-sql://" + arguments[0] + "/?useEncryption=false";
+        Connection connection = DriverManager.getConnection(url);
+        connection.createStatement().executeUpdate("INSERT INTO t VALUES (2)");
+        connection.createStatement().execute("INSERT INTO t VALUES (3)");
+        connection.prepareStatement("INSERT INTO t VALUES (4)").executeUpdate();
+        System.exit(0);
+    }
+}
+"""
+
+
+def test_k66_so_does_one_of_arrows_jdbc_driver(cluster, db, tmp_path):
+    (tmp_path / "Updates.java").write_text(UPDATES)
+    driver = maven.jar("org.apache.arrow:flight-sql-jdbc-driver:18.3.0")
+    java = ["java", "--add-opens=java.base/java.nio=ALL-UNNAMED", "-cp", driver]
+    subprocess.run([*java, tmp_path / "Updates.java", cluster.addresses["flight"]], check=True)
+    assert db.execute("SELECT a FROM t ORDER BY a").fetchall() == [(1,), (2,), (3,), (4,)]
+
+
+def restart(cluster) -> None:
+    """Leaves a driver time to notice that its connection has gone."""
+    cluster.restart(cluster.coordinator)
+    wait_until(lambda: cluster.active_workers() == 2, "the workers")
+    time.sleep(1)
+
+
+@on_each_catalog
+@pytest.mark.parametrize("how", ["executemany", "executescript", "beside a stream"])
+def test_k67_a_commit_of_adbc_fails_if_its_changes_were_lost(tmp_path, catalog, how):
+    with Cluster(tmp_path, catalog=catalog, **SMALL) as cluster:
+        with cluster.connect() as db:
+            db.execute("CREATE TABLE t (a int)")
+        connection = adbc.connect(f"grpc://{cluster.addresses['flight']}")
+        reader, cursor = connection.cursor(), connection.cursor()
+        if how == "executemany":
+            cursor.executemany("INSERT INTO t VALUES (?)", [(1,), (2,)])
+        elif how == "executescript":
+            cursor.executescript("INSERT INTO t VALUES (1), (2)")
+        else:
+            reader.execute(LONG)
+            cursor.execute("INSERT INTO t VALUES (1), (2)")
+            reader.fetch_arrow_table()
+        restart(cluster)
+        with pytest.raises(adbc.Error):
+            connection.commit()
+        for it in (reader, cursor, connection):
+            with contextlib.suppress(adbc.Error):
+                it.close()
+
+
+@pytest.mark.parametrize("autocommit", [True, False])
+def test_k67_a_setting_that_an_update_has_made_outlives_its_session(tmp_path, autocommit):
+    with Cluster(tmp_path, **SMALL) as cluster:
+        url = f"grpc://{cluster.addresses['flight']}"
+        with adbc.connect(url, autocommit=autocommit) as connection, connection.cursor() as cursor:
+            cursor.executescript("SET timezone = 'Asia/Tokyo'")
+            restart(cluster)
+            with connection.cursor() as other:
+                other.execute("SHOW timezone")
+                assert other.fetchall() == [("Asia/Tokyo",)]

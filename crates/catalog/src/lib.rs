@@ -18,6 +18,7 @@ mod manifests;
 mod migrations;
 mod numerics;
 mod ownership;
+mod passes;
 mod recorder;
 mod statistics;
 mod tables;

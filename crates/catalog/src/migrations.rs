@@ -33,6 +33,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("accounts"),
     migration!("ended-tokens"),
     migration!("timelines"),
+    migration!("passes"),
 ];
 
 /// Rises with every change of the layout.

@@ -14,12 +14,12 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::Server;
 use super::contract::{Progress, ResultId, malformed};
-use super::pass::Carried;
+use super::pass::{Carried, Record};
 use super::results::Delivery;
 use crate::door::Seat;
 use crate::session::{
     Account, Activity, ArrowNumeric, Done, Interrupt, LatestQuery, Outcome, Parameter, Session,
-    lost_transaction,
+    Statement, lost_transaction,
 };
 
 pub struct Guest {
@@ -35,6 +35,7 @@ pub struct Guest {
     id: u64,
     /// As the last call left them.
     left: Mutex<(Carried, Tables, ArrowNumeric)>,
+    record: tokio::sync::Mutex<Record>,
     /// The value that each variable last had in a header.
     headers: Mutex<HashMap<String, String>>,
     /// The tokens that have been found good on this connection.
@@ -82,6 +83,7 @@ impl Guest {
         let headers = Mutex::new(at_startup.iter().cloned().collect());
         let mut session = Session::new(engine.clone(), identity.clone(), at_startup)?;
         let id = carried.transaction.as_ref().map_or_else(rand::random, |(id, _)| *id);
+        let record = Record::new(carried.clone()).into();
         carried.restore(&mut session)?;
         let left = Mutex::new((
             Carried::of(&session, id),
@@ -100,6 +102,7 @@ impl Guest {
             latest: Mutex::default(),
             id,
             left,
+            record,
             headers,
             tokens: Mutex::default(),
             _seat,
@@ -125,8 +128,20 @@ impl Guest {
         self.tokens.lock().contains(token)
     }
 
-    pub fn carried(&self) -> Carried {
-        self.left.lock().0.clone()
+    /// The pass for the reply to a call that has just been served.
+    pub async fn carried(self: &Arc<Self>, may_be_missed: bool) -> Result<Carried> {
+        let mut record = self.record.lock().await;
+        let (now, catalog) = (self.left.lock().0.clone(), self.server.engine.catalog());
+        let is_in_block = now.transaction.is_some();
+        match record.update(now, may_be_missed, catalog, &self.identity.name).await {
+            Err(error) if is_in_block => self.failing(Err(error)).await,
+            Err(error) => {
+                let message = "the statement has run, but the session's new state was not recorded";
+                Err(Error::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message)
+                    .with_detail(error.to_string()))
+            }
+            carried => carried,
+        }
     }
 
     /// With the changes of its open transaction.
@@ -242,10 +257,14 @@ impl Guest {
     pub async fn update(
         self: &Arc<Self>,
         sql: String,
-        runs: Vec<Vec<Parameter>>,
+        mut runs: Vec<Vec<Parameter>>,
     ) -> Result<Option<i64>> {
         let work = |mut session: Turn| async move {
             let running = async {
+                // Where there is nothing to bind, drivers send a batch without rows.
+                if runs.is_empty() && parameters_of(&session.parse_with_marks(&sql).await?) == 0 {
+                    runs.push(Vec::new());
+                }
                 let (mut touched, count) = (Some(0), runs.len());
                 for (number, parameters) in (1..).zip(runs) {
                     if number > 1 {
@@ -330,7 +349,7 @@ async fn run_text(
 ) -> Result<Outcome> {
     let mut outcome = Outcome::Done(Done { tag: String::new(), releases: Vec::new() });
     let statements = session.parse_with_marks(sql).await?;
-    let wanted = statements.iter().map(|it| it.parameter_count()).max().unwrap_or(0);
+    let wanted = parameters_of(&statements);
     if parameters.len() != wanted {
         let given = parameters.len();
         return Err(malformed(format!("{given} values were bound to {wanted} parameters")));
@@ -351,6 +370,10 @@ async fn run_text(
         }
     }
     Ok(outcome)
+}
+
+fn parameters_of(statements: &[Statement]) -> usize {
+    statements.iter().map(|it| it.parameter_count()).max().unwrap_or(0)
 }
 
 /// Each has the timeout that those before it have left.

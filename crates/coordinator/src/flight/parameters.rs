@@ -83,8 +83,11 @@ fn check(data_type: &DataType) -> Result<()> {
 
 pub fn parameters_in(batches: &[RecordBatch]) -> Result<Vec<Vec<Parameter>>> {
     let (mut rows, mut room) = (Vec::new(), Room(MAX_BYTES));
-    for batch in batches.iter().filter(|batch| batch.num_columns() > 0) {
+    for batch in batches {
         for row in 0..batch.num_rows() {
+            if batch.num_columns() == 0 {
+                room.take(VALUE_BYTES)?;
+            }
             let parameter = |column: &ArrayRef| {
                 let value = value(&column.slice(row, 1), &mut room)?;
                 Ok(Parameter { data_type: declared(column.data_type()), value })

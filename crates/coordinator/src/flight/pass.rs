@@ -2,18 +2,40 @@
 //!
 //! A client's library may reconnect unasked. The new session then either is as the old one was, or
 //! fails its first statement and says what was lost.
+//!
+//! A driver takes the pass of a stream only at the stream's end. It may read a `DoGet` long after
+//! later calls, so that has no pass. It never reads a `DoPut` to its end, so what one changes is
+//! [recorded](Record) in the catalog, where the next session looks for something newer.
 
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use pivotwell_catalog::Catalog;
 use pivotwell_protocol::{Error, Result, SqlState};
+use serde::{Deserialize, Serialize};
 
+use crate::blocking::blocking;
 use crate::session::{Remains, Session};
 
 /// More would not fit in a header.
 const MAX_SETTINGS_BYTES: usize = 2048;
-/// These two go among the settings, under names that no variable has.
+/// These go among the settings, under names that no variable has.
 const TRANSACTION: &str = "open transaction";
 const TOO_LONG: &str = "lost settings";
+const VERSION: &str = "pass version";
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Version {
+    /// The same in all the sessions that have stood in for one another.
+    session: i64,
+    /// How often the catalog has been told of a change.
+    records: u64,
+}
+
+impl Default for Version {
+    fn default() -> Self {
+        Self { session: rand::random(), records: 0 }
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Carried {
@@ -22,13 +44,64 @@ pub struct Carried {
     pub has_lost_settings: bool,
     /// The open block, with the id by which the client knows it.
     pub transaction: Option<(u64, Remains)>,
+    pub version: Version,
+}
+
+/// What the next session would begin with, by the client's pass or by the catalog.
+pub struct Record(Carried);
+
+impl Record {
+    pub fn new(carried: Carried) -> Self {
+        Self(carried)
+    }
+
+    /// Returns the pass for a reply. Once the catalog has a record, it is told of all changes.
+    pub async fn update(
+        &mut self,
+        now: Carried,
+        may_be_missed: bool,
+        catalog: &Catalog,
+        user: &str,
+    ) -> Result<Carried> {
+        let mut now = Carried { version: self.0.version, ..now };
+        if (may_be_missed || now.version.records > 0) && !now.means_the_same(&self.0) {
+            now.version.records += 1;
+            let (catalog, user) = (catalog.clone(), user.to_owned());
+            let (session, text) = (now.version.session, now.encode());
+            blocking(move || catalog.record_pass(&user, session, &text)).await?;
+        }
+        self.0 = now.clone();
+        Ok(now)
+    }
 }
 
 impl Carried {
     pub fn of(session: &Session, id: u64) -> Self {
         let transaction = session.remains().map(|remains| (id, remains));
         let has_lost_settings = session.has_yet_to_tell_of(&lost_settings());
-        Self { settings: session.changed_variables(), has_lost_settings, transaction }
+        let (settings, version) = (session.changed_variables(), Version::default());
+        Self { settings, has_lost_settings, transaction, version }
+    }
+
+    /// What the catalog has instead, if the client has missed that.
+    pub async fn latest(self, catalog: &Catalog, user: &str) -> Result<Self> {
+        let (catalog, user, session) = (catalog.clone(), user.to_owned(), self.version.session);
+        let recorded = blocking(move || catalog.recorded_pass(&user, session)).await?;
+        let recorded = recorded.and_then(|it| Self::decode(&it));
+        Ok(recorded.filter(|it| it.version.records > self.version.records).unwrap_or(self))
+    }
+
+    /// Whether neither has a setting or a change that the other would lose.
+    fn means_the_same(&self, other: &Self) -> bool {
+        let block = |it: &Self| {
+            it.transaction.as_ref().map(|(_, remains)| match remains {
+                Remains::Whole { settings, .. } => Some(settings.clone()),
+                Remains::Lost => None,
+            })
+        };
+        self.settings == other.settings
+            && self.has_lost_settings == other.has_lost_settings
+            && block(self) == block(other)
     }
 
     pub fn restore(self, session: &mut Session) -> Result<()> {
@@ -55,6 +128,7 @@ impl Carried {
             let whole = Some(text(remains)).filter(|it| it.len() <= MAX_SETTINGS_BYTES);
             pairs.push((TRANSACTION.into(), whole.unwrap_or_else(|| text(&Remains::Lost))));
         }
+        pairs.push((VERSION.into(), serde_json::to_string(&self.version).unwrap_or_default()));
         URL_SAFE_NO_PAD.encode(serde_json::to_vec(&pairs).unwrap_or_default())
     }
 
@@ -66,6 +140,7 @@ impl Carried {
             match &*name {
                 TOO_LONG => carried.has_lost_settings = true,
                 TRANSACTION => carried.transaction = Some(serde_json::from_str(&value).ok()?),
+                VERSION => carried.version = serde_json::from_str(&value).ok()?,
                 _ => carried.settings.push((name, value)),
             }
         }

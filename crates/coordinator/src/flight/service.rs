@@ -267,7 +267,7 @@ impl FlightService for Service {
     type DoActionStream = Messages<arrow_flight::Result>;
     type ListActionsStream = Messages<ActionType>;
 
-    /// The pass is in the reply's headers, as in every other's.
+    /// The pass is in the reply's headers, as in other replies.
     async fn handshake(
         &self,
         _: Request<Streaming<HandshakeRequest>>,

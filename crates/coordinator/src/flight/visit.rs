@@ -1,6 +1,6 @@
 //! One connection: who is calling on it.
 //!
-//! A call is authenticated from its headers, before any of its body is read. Every reply carries a
+//! A call is authenticated from its headers, before any of its body is read. Replies carry a
 //! pass, which the client shows from then on. The pass [carries](Carried) what a client whose
 //! library reconnects unasked must not lose in silence.
 
@@ -37,6 +37,8 @@ pub struct Visit {
     server: Server,
     peer: Peer,
     guest: Mutex<Option<Arc<Guest>>>,
+    /// Held while a session is begun.
+    admitting: tokio::sync::Mutex<()>,
     pub logged_in: CancellationToken,
 }
 
@@ -49,7 +51,8 @@ enum Credentials {
 
 impl Visit {
     pub fn new(server: Server, peer: Peer) -> Self {
-        Self { server, peer, guest: Mutex::default(), logged_in: CancellationToken::new() }
+        let (guest, admitting, logged_in) = Default::default();
+        Self { server, peer, guest, admitting, logged_in }
     }
 
     pub async fn answer(
@@ -75,13 +78,21 @@ impl Visit {
             guest: guest.clone(),
         };
         let service = FlightServiceServer::new(service);
+        let [is_get, is_put] = ["/DoGet", "/DoPut"].map(|it| request.uri().path().ends_with(it));
         let request = request.map(|body| allowance.clone().meter(body, MAX_REQUEST_BYTES));
         let mut response =
             service.max_decoding_message_size(MAX_REQUEST_BYTES).call(request).await?;
         if let Err(error) = allowance.answered() {
             return Ok(status(error).into_http());
         }
-        if let Some(pass) = pass(&token, &guest.carried()) {
+        if is_get {
+            return Ok(response);
+        }
+        let carried = match guest.carried(is_put).await {
+            Ok(carried) => carried,
+            Err(error) => return Ok(status(error).into_http()),
+        };
+        if let Some(pass) = pass(&token, &carried) {
             response.headers_mut().insert(AUTHORIZATION, pass);
         }
         Ok(response)
@@ -115,31 +126,35 @@ impl Visit {
                 return Err(Error::new(SqlState::INVALID_AUTHORIZATION, message));
             }
         };
-        let guest = self.guest_for(identity, credentials, headers)?;
+        let guest = self.guest_for(identity, credentials, headers).await?;
         guest.remember(&token);
         Ok((guest, token))
     }
 
     /// A connection has one session. Another user's call begins a new one.
-    fn guest_for(
+    async fn guest_for(
         &self,
         identity: Identity,
         credentials: Credentials,
         headers: &HeaderMap,
     ) -> Result<Arc<Guest>> {
-        let mut present = self.guest.lock();
+        let _alone = self.admitting.lock().await;
         let is_same = |it: &Identity| (&it.name, it.account) == (&identity.name, identity.account);
-        let earlier = present.as_ref().filter(|guest| is_same(&guest.identity));
-        if let Some(guest) = earlier.filter(|it| !it.activity.terminated.is_cancelled()) {
+        let earlier = self.guest.lock().clone().filter(|guest| is_same(&guest.identity));
+        if let Some(guest) = earlier.as_ref().filter(|it| !it.activity.terminated.is_cancelled()) {
             return Ok(guest.clone());
         }
+        let catalog = self.server.engine.catalog();
         let carried = match (earlier, credentials, headers.get(SESSION_HEADER)) {
-            (Some(terminated), ..) => terminated.carried(),
-            (_, Credentials::Pass { carried, .. }, _) => carried,
+            (Some(terminated), ..) => terminated.carried(false).await?,
+            (_, Credentials::Pass { carried, .. }, _) => {
+                carried.latest(catalog, &identity.name).await?
+            }
             (.., Some(header)) => (header.to_str().ok().and_then(Carried::decode))
                 .ok_or_else(|| malformed("the session's header is not from a pass"))?,
             _ => Carried::default(),
         };
+        let mut present = self.guest.lock();
         // It may hold the last connection that its user may have.
         present.take_if(|guest| guest.activity.terminated.is_cancelled());
         let guest = Guest::new(&self.server, identity, settings_in(headers), carried)?;
@@ -192,7 +207,7 @@ mod tests {
     fn a_pass_carries_its_settings_and_a_password_its_colons() {
         let settings = vec![("application_name".to_owned(), "a~b".to_owned())];
         let transaction = Some((7, crate::session::Remains::Lost));
-        let carried = Carried { settings, has_lost_settings: false, transaction };
+        let carried = Carried { settings, transaction, ..Carried::default() };
         let header = pass("t.1", &carried).unwrap();
         let read = Credentials::parse(header.to_str().unwrap());
         assert_eq!(read, Some(Credentials::Pass { token: "t.1".into(), carried }));

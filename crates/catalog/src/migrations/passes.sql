@@ -1,0 +1,8 @@
+-- What a session of Flight SQL has become, for a client whose own pass may be older.
+CREATE TABLE passes (
+    session_id  BIGINT PRIMARY KEY,
+    user_name   TEXT NOT NULL,
+    carried     TEXT NOT NULL,
+    recorded_at BIGINT NOT NULL
+);
+CREATE INDEX passes_by_user ON passes (user_name, recorded_at);
