@@ -403,3 +403,14 @@ def test_k67_a_setting_that_an_update_has_made_outlives_its_session(tmp_path, au
             with connection.cursor() as other:
                 other.execute("SHOW timezone")
                 assert other.fetchall() == [("Asia/Tokyo",)]
+
+
+@pytest.mark.parametrize("option", ["rpc.call_header.timezone", "session.option.timezone"])
+def test_k68_an_option_of_a_connection_outlasts_a_rollback(cluster, option):
+    with adbc.connect(f"grpc://{cluster.addresses['flight']}") as connection:
+        connection.adbc_connection.set_options(**{f"adbc.flight.sql.{option}": "Asia/Tokyo"})
+        for _ in range(2):
+            with connection.cursor() as cursor:
+                cursor.execute("SELECT (timestamptz '2020-01-01 20:00+00')::date")
+                assert cursor.fetchall() == [(datetime.date(2020, 1, 2),)]
+            connection.rollback()

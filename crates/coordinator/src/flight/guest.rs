@@ -114,7 +114,7 @@ impl Guest {
     pub async fn obey(self: &Arc<Self>, mut headers: Vec<(String, String)>) -> Result<()> {
         headers.retain(|(name, value)| self.headers.lock().get(name) != Some(value));
         for (name, value) in headers {
-            self.with_session(|session| session.set(&name, Some(value.clone()), false)).await?;
+            self.with_session(|session| session.set_for_good(&name, Some(value.clone()))).await?;
             self.headers.lock().insert(name, value);
         }
         Ok(())

@@ -73,7 +73,7 @@ pub fn set(session: &mut Session, given: Options) -> Refusals {
         });
         let code = match PLACES.iter().find(|(place, _)| *place == name) {
             Some((_, only)) => text.filter(|text| text != only).map(|_| INVALID_VALUE)?,
-            None => match session.set(&name, text, false).err()?.state {
+            None => match session.set_for_good(&name, text).err()?.state {
                 SqlState::UNDEFINED_OBJECT => INVALID_NAME,
                 _ => INVALID_VALUE,
             },

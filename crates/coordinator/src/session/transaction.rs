@@ -346,6 +346,23 @@ impl Session {
         Ok(tag)
     }
 
+    /// For a client's option of its connection, which no rollback takes back.
+    pub fn set_for_good(&mut self, name: &str, value: Option<String>) -> Result<()> {
+        self.set(name, value, false)?;
+        let (name, value) = self.variables.show(name)?;
+        if let Some(Transaction { start, savepoints, .. }) = &mut self.transaction {
+            for mark in savepoints.iter_mut().map(|it| &mut it.mark).chain([start]) {
+                for variables in [&mut mark.variables, &mut mark.on_commit] {
+                    // A transaction's modes end with it.
+                    let modes = variables.transaction;
+                    variables.set(name, &value)?;
+                    variables.transaction = modes;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// The statement `SET`. A local value would end with the statement that sets it.
     pub(super) fn set_by_statement(
         &mut self,
