@@ -1305,3 +1305,45 @@ def test_f41_each_file_and_each_folder_is_converted_as_what_it_is(db, tmp_path):
             ("2020-07-01 08:00:00-04", "2020-07-01 00:00:00-04"),
             ("2020-07-01 12:00:00-04", "2020-07-01 00:00:00-04"),
         ]
+
+
+def test_f42_one_other_header_among_many_has_a_load_go_by_name(db, tmp_path):
+    for number in range(200):
+        text = "weight,price\n7,100\n" if number == 1 else "price,weight\n100,7\n"
+        (tmp_path / f"{number:03}.csv").write_text(text)
+    os.utime(tmp_path / "001.csv", (0, 0))
+    with db.transaction(force_rollback=True):
+        db.execute("CREATE TABLE loaded (weight int, price int)")
+        db.execute(f"COPY loaded FROM '{tmp_path}/' (FORMAT csv, HEADER)")
+        assert rows(db, "SELECT *, count(*) FROM loaded GROUP BY 1, 2") == [(7, 100, 200)]
+
+
+@pytest.mark.parametrize("version", ["1", "2"])
+@pytest.mark.parametrize("is_made_anew", [False, True])
+def test_g27_a_file_of_iceberg_is_not_the_one_that_had_its_name(
+    db, store, catalog, version, is_made_anew
+):
+    name, schema = f"t{uuid.uuid4().hex}", pa.schema([("rate", pa.int64())])
+
+    def create():
+        return catalog.tables.create_table(
+            f"f.{name}", schema, properties={"format-version": version}
+        )
+
+    def add(table, rates: list[int]) -> None:
+        file = parquet.written(pa.table([rates], schema=schema), compression="none")
+        store.client.put_object(Bucket="lake", Key=f"in/{name}.parquet", Body=file)
+        table.add_files([f"s3://lake/in/{name}.parquet"])
+
+    add(table := create(), [10, 20, 30])
+    attach_iceberg(db, catalog, name)
+    for _ in range(5):
+        assert rows(db, "SELECT sum(rate) FROM t") == [(60,)]
+    if is_made_anew:
+        catalog.tables.drop_table(f"f.{name}")
+        table = create()
+    else:
+        table.delete()
+    add(table, [100, 200, 300])
+    assert rows(db, "SELECT sum(rate) FROM t") == [(600,)]
+    assert rows(db, "SELECT sum(rate) FROM t WHERE rate > 50") == [(600,)]

@@ -62,6 +62,9 @@ pub struct File {
     pub stored: Option<crate::Stored>,
     /// Changes whenever an external file does. Of an object in a bucket, it is the ETag.
     pub tag: Option<String>,
+    /// Of a file of Iceberg, which has neither a time nor a tag. It tells the file from another of
+    /// the same name and size that the table had before.
+    pub generation: u64,
     /// Set if its footer was not read. It is then taken to have this many rows, and the worker
     /// scales each [`FileRows`] to the true number, so that they still cover it exactly once.
     pub nominal_rows: Option<Rows>,

@@ -5,6 +5,8 @@
 //! A record may span lines, so where one begins cannot be told from the middle of a file. The
 //! coordinator reads each large file once, and cuts it into parts that workers decode in parallel.
 
+use std::collections::HashSet;
+use std::future::ready;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -44,7 +46,9 @@ pub async fn define(
     let sample = Sample::of(&files, &csv, &lister.places).await?;
     csv.is_inferred = table.schema.fields().is_empty();
     csv.quotes_whole_fields = !table.declared;
-    let surveys = Survey::of_some(&files, &csv, &lister.places).await?;
+    // Whether a load goes by position depends on every header.
+    let most = if table.declared && csv.header { usize::MAX } else { MOST_SURVEYED_FILES };
+    let surveys = Survey::of_some(&files, most, &csv, &lister.places).await?;
     if csv.is_inferred {
         table.schema = infer(&surveys)?;
     }
@@ -170,16 +174,25 @@ struct Survey {
 
 impl Survey {
     /// Of files from all over the list, and of the newest, which has any column that was added.
-    async fn of_some(files: &[File], csv: &Csv, places: &Arc<Places>) -> Result<Vec<Self>> {
+    async fn of_some(
+        files: &[File],
+        most: usize,
+        csv: &Csv,
+        places: &Arc<Places>,
+    ) -> Result<Vec<Self>> {
         let files = files.iter().filter(|file| file.size.0 > 0).collect_vec();
-        let spread = files.iter().step_by(files.len().div_ceil(MOST_SURVEYED_FILES).max(1));
+        let spread = files.iter().step_by(files.len().div_ceil(most).max(1));
         let newest = files.iter().max_by_key(|file| file.modified_ns);
         let chosen = spread.chain(newest).unique_by(|file| &file.location).collect_vec();
         let bytes = if csv.is_inferred { SURVEYED_BYTES / chosen.len().max(1) as u64 } else { 0 };
-        let surveys = chosen.into_iter().map(|&file| {
-            apart(Self::of(Arc::new(file.clone()), bytes, csv.clone(), places.clone()))
-        });
-        futures::stream::iter(surveys.collect_vec()).buffered(FILES_AT_ONCE).try_collect().await
+        let chosen = chosen.into_iter().map(|&file| Arc::new(file.clone())).collect_vec();
+        let (csv, places) = (csv.clone(), places.clone());
+        let is_inferred = csv.is_inferred;
+        let survey = move |file| apart(Self::of(file, bytes, csv.clone(), places.clone()));
+        let mut headers = HashSet::new();
+        let is_new = move |it: &Self| ready(is_inferred || headers.insert(it.names.clone()));
+        let surveys = futures::stream::iter(chosen).map(survey).buffered(FILES_AT_ONCE);
+        surveys.try_filter(is_new).try_collect().await
     }
 
     async fn of(file: Arc<File>, bytes: u64, csv: Csv, places: Arc<Places>) -> Result<Self> {

@@ -121,12 +121,12 @@ impl Footers {
 }
 
 fn fingerprint(file: &File) -> u64 {
-    let version = (&file.location, file.size.0, file.modified_ns, &file.tag);
+    let version = (&file.location, file.size.0, file.modified_ns, &file.tag, file.generation);
     BuildHasherDefault::<DefaultHasher>::default().hash_one(version)
 }
 
 fn of<'a>(known: &'a HashMap<String, Arc<Footer>>, file: &File) -> Option<&'a Arc<Footer>> {
-    let version = |file: &File| (file.size, file.modified_ns);
+    let version = |file: &File| (file.size, file.modified_ns, file.generation);
     known
         .get(&file.location)
         .filter(|it| version(&it.file) == version(file) && it.file.tag == file.tag)

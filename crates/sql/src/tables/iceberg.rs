@@ -15,6 +15,7 @@ mod predicate;
 mod storage;
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -161,6 +162,14 @@ impl Snapshot {
         snapshot.summary().additional_properties.get(&format!("total-{of}"))?.parse().ok()
     }
 
+    /// The format's first version does not tell when a file was added, so any commit may have.
+    fn generation(&self, task: &FileScanTask) -> u64 {
+        let added = task.data_sequence_number().filter(|it| *it > 0);
+        let snapshot = self.0.snapshot.as_ref().map(|(it, _)| it.snapshot_id());
+        let when = (self.0.metadata.uuid(), added.or(snapshot));
+        BuildHasherDefault::<DefaultHasher>::default().hash_one(when)
+    }
+
     pub async fn select(&self, filters: &[Expr], lister: &Lister) -> Result<Selection> {
         if self.0.snapshot.is_none() {
             return Ok(Selection::default());
@@ -177,6 +186,7 @@ impl Snapshot {
             Ok(File {
                 location: location.to_string(),
                 size: Bytes(task.file_size_in_bytes()),
+                generation: self.generation(task),
                 nominal_rows: task.record_count().map(Rows),
                 constants: columns::constants(task, &self.0.schema),
                 deleted,

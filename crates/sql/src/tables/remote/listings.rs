@@ -33,8 +33,8 @@ impl Listings {
 }
 
 fn fingerprint(listed: &ListedFile) -> u64 {
-    let (File { location, size, modified_ns, tag, deleted, .. }, mut hasher) =
+    let (File { location, size, modified_ns, tag, generation, deleted, .. }, mut hasher) =
         (&*listed.file, DefaultHasher::new());
-    (location, size.0, modified_ns, tag, deleted).hash(&mut hasher);
+    (location, size.0, modified_ns, tag, generation, deleted).hash(&mut hasher);
     hasher.finish()
 }
