@@ -471,23 +471,81 @@ def test_p39_analyze_outlives_its_table(tmp_path, sql, change):
         assert it.run("SELECT max(row_count) FROM system.tables") == [(1,)]
 
 
-def commit_without_the_holder_of_an_earlier_write(it: Stage) -> None:
+def commit_without_the_holder_of_an_earlier_write(it: Stage, value: str = "1") -> None:
     assert it.run("CREATE TABLE t (n BIGINT) WITH (copies = 1)") == []
     with contextlib.closing(it.cluster.connect()) as connection:
-        connection.execute("BEGIN; INSERT INTO t VALUES (1)")
+        connection.execute(f"BEGIN; INSERT INTO t VALUES ({value})")
         it.empty(next(worker for worker in it.cluster.workers if disks.copies_on(worker)))
         connection.execute("COMMIT")
 
 
-@known_issue("a transaction fails with 40001 if an earlier statement's file loses every copy")
 def test_p41_a_transaction_outlives_every_copy_of_what_it_has_written(tmp_path):
     with stage(tmp_path, workers=2) as it:
         commit_without_the_holder_of_an_earlier_write(it)
         assert it.run("SELECT n FROM t") == [(1,)]
 
 
+@pytest.mark.parametrize("then", ["COMMIT", "a query", "ROLLBACK TO"])
+@pytest.mark.parametrize("lost", [1, 2])
+def test_p41_rows_that_are_made_again_are_those_that_were_lost(tmp_path, lost, then):
+    """What they were made of changes meanwhile, and they have keys and a default."""
+    summary = "SELECT count(*), sum(n), min(at), max(at) FROM t, u"
+    with stage(tmp_path, workers=2) as it, contextlib.closing(it.cluster.connect()) as connection:
+        connection.execute("""
+            CREATE TABLE t (n BIGINT PRIMARY KEY, at TIMESTAMPTZ DEFAULT now()) WITH (copies = 1);
+            CREATE VIEW source AS SELECT * FROM generate_series(1, 300000)""")
+        connection.execute("""BEGIN; INSERT INTO t (n) SELECT * FROM source;
+            CREATE TABLE u WITH (copies = 1) AS SELECT count(*) FROM gated;
+            CREATE OR REPLACE VIEW source AS SELECT 7; SAVEPOINT s""")
+        before = connection.execute(summary).fetchall()
+        if then == "ROLLBACK TO":
+            connection.execute("INSERT INTO t (n) VALUES (0)")
+        for worker in [one for one in it.cluster.workers if disks.copies_on(one)][:lost]:
+            it.empty(worker)
+        if then == "ROLLBACK TO":
+            connection.execute("ROLLBACK TO s")
+        if then != "COMMIT":
+            assert connection.execute(summary).fetchall() == before
+        connection.execute("COMMIT")
+        assert it.run(summary) == before and before[0][0] == 300_000
+        disks.wait_until_whole(it.cluster)
+
+
+def test_p41_rows_are_made_again_from_the_tables_as_they_were(tmp_path):
+    with stage(tmp_path, workers=2) as it, contextlib.closing(it.cluster.connect()) as connection:
+        connection.execute("CREATE TABLE source AS SELECT 1 AS n")
+        connection.execute("BEGIN; CREATE TABLE t WITH (copies = 1) AS SELECT n FROM source")
+        assert it.run("CREATE OR REPLACE TABLE source AS SELECT 2 AS n") == []
+        for worker in it.cluster.workers:
+            it.empty(worker)
+        connection.execute("COMMIT")
+        assert it.run("SELECT n FROM t") == [(1,)]
+
+
+def test_p41_rows_are_not_made_again_from_a_file_that_has_changed(tmp_path):
+    source = tmp_path / "source.csv"
+    source.write_text("n\n1\n")
+    with stage(tmp_path, workers=2) as it, contextlib.closing(it.cluster.connect()) as connection:
+        connection.execute("CREATE TABLE t (n INT) WITH (copies = 1)")
+        connection.execute(f"BEGIN; COPY t FROM '{source}' (FORMAT csv, HEADER)")
+        source.write_text("n\n2\n")
+        it.empty(next(worker for worker in it.cluster.workers if disks.copies_on(worker)))
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute("COMMIT")
+        assert it.run("SELECT n FROM t") == []
+
+
+DRAWN = "random() * 1e15"
+
+
+@known_issue("a transaction fails with 40001 if it loses every copy of earlier rows that can vary")
+def test_p41_a_transaction_outlives_every_copy_of_random_rows(tmp_path):
+    with stage(tmp_path, workers=2) as it:
+        commit_without_the_holder_of_an_earlier_write(it, DRAWN)
+
+
 def test_p41_a_transaction_that_has_lost_a_file_changes_nothing(tmp_path):
     with stage(tmp_path, workers=2) as it:
         with pytest.raises(psycopg.errors.SerializationFailure):
-            commit_without_the_holder_of_an_earlier_write(it)
+            commit_without_the_holder_of_an_earlier_write(it, DRAWN)
         assert it.run("SELECT n FROM t") == []

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{Error, Result, Stamp, Tenure, WrittenFile};
+use pivotwell_protocol::{Error, Result, Stamp, Tenure, WriteId, WrittenFile};
 
 use crate::contents::{
     Contents, Edit, Meaning, Written, conflict, conflict_for, is_conflict, keys_conflict,
@@ -203,6 +203,11 @@ impl Catalog {
         applied
     }
 
+    /// Whether its transaction may have another statement after the one at hand.
+    pub fn has_several_statements(&self) -> bool {
+        self.1.as_ref().is_some_and(|it| it.lock().scope == Scope::Several)
+    }
+
     pub fn has_changes(&self) -> bool {
         self.1.as_ref().is_some_and(|it| !it.lock().edits.iter().all(Edit::is_premise))
     }
@@ -232,6 +237,33 @@ impl Catalog {
     /// The same for all tables, by their ids.
     pub fn written(&self) -> BTreeMap<i64, Written> {
         self.uncommitted(|it| it.written.clone()).unwrap_or_default()
+    }
+
+    /// The files of `write`, unless a merge has taken any of them.
+    pub fn files_of(&self, write: WriteId) -> Option<Vec<WrittenFile>> {
+        let edits = &self.1.as_ref()?.lock().edits;
+        let is_merged = |edit: &Edit| match edit {
+            Edit::Merge { merged, .. } => merged.iter().any(|it| it.write == write),
+            _ => false,
+        };
+        let files = edits.iter().find_map(|edit| match edit {
+            Edit::Append { files, .. } if are_of(write, files) => Some(files),
+            _ => None,
+        });
+        let files = files.filter(|_| !edits.iter().any(is_merged))?;
+        Some(files.iter().map(|it| (**it).clone()).collect())
+    }
+
+    /// `others` have the same rows as [the files of](Self::files_of) `write`, and take their place.
+    pub fn replace_files_of(&self, write: WriteId, others: Vec<WrittenFile>) -> Result<()> {
+        let Some(mut uncommitted) = self.1.as_ref().map(|it| it.lock()) else { return Ok(()) };
+        let files = uncommitted.edits.iter_mut().find_map(|edit| match edit {
+            Edit::Append { files, .. } if are_of(write, files) => Some(files),
+            _ => None,
+        });
+        *files.ok_or_else(|| Error::internal("a write has no files to replace"))? =
+            others.into_iter().map(Arc::new).collect();
+        uncommitted.shown.take().map_or(Ok(()), |(base, _)| uncommitted.rebase(base).map(drop))
     }
 
     /// The tables to which others have added rows since the transaction checked their keys.
@@ -300,4 +332,8 @@ impl Catalog {
         }
         Ok(stamp)
     }
+}
+
+fn are_of(write: WriteId, files: &[Arc<WrittenFile>]) -> bool {
+    files.first().and_then(|it| it.file.stored.as_ref()).is_some_and(|it| it.id.write == write)
 }

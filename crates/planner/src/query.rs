@@ -183,3 +183,28 @@ pub struct ListedFile {
     /// One for each row group, one for them all, or none.
     pub zones: Arc<[Zone]>,
 }
+
+impl Query {
+    /// Whether every run of it yields the same rows, in some order.
+    pub fn is_repeatable(&self) -> bool {
+        let mut relations = Vec::from_iter(self.shared.iter().chain([&self.root]));
+        while let Some(relation) = relations.pop() {
+            use Relation::*;
+            match relation {
+                Limit { .. } => return false,
+                Scan { .. } | Shared { .. } | LastRound { .. } => {}
+                Filter { input, .. } | Project { input, .. } | Aggregate { input, .. } => {
+                    relations.push(input)
+                }
+                Window { input, .. } | Unnest { input, .. } | Sort { input, .. } => {
+                    relations.push(input)
+                }
+                Join { left, right, .. } | Recursive { seed: left, step: right, .. } => {
+                    relations.extend([&**left, &**right])
+                }
+                Union { inputs, .. } => relations.extend(inputs),
+            }
+        }
+        !self.exprs.iter().any(|it| it.volatile)
+    }
+}

@@ -23,7 +23,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 /// A transaction with fewer small files leaves them to be merged after its commit.
 const OWN_FILES_WORTH_A_MERGE: usize = 32;
 /// The user and the application that the history shows.
-const AUTHOR: &str = "pivotwell";
+pub(super) const AUTHOR: &str = "pivotwell";
 
 type Merge = (Arc<Table>, Layout, Vec<FileId>);
 
@@ -74,7 +74,7 @@ impl Engine {
     async fn merge(self: &Arc<Self>, merge: Merge) -> Result<()> {
         let tables = self.tables.begin(Scope::Statement);
         let catalog = tables.catalog().clone();
-        let Staged { write, unrecorded } =
+        let Staged { write, unrecorded, .. } =
             self.stage_merge(tables, merge, Interrupt::default()).await?;
         let committing = self.storage.committing(catalog, Vec::from_iter(write));
         let outcome = committing.commit(Some(unrecorded.record.owned.tenure)).await;
@@ -128,7 +128,7 @@ impl Session {
         let describing =
             async move { Ok((table.clone(), catalog.layout(&table)?.unwrap_or_default(), merged)) };
         let merge = self.off_thread(describing).await?;
-        let Staged { write, unrecorded } =
+        let Staged { write, unrecorded, .. } =
             self.engine.stage_merge(tables, merge, self.interrupt.clone()).await?;
         if let Some(transaction) = &mut self.transaction {
             transaction.writes.extend(write);

@@ -9,6 +9,7 @@
 
 mod commit;
 mod modes;
+mod remaking;
 mod snapshot;
 
 use std::collections::HashSet;
@@ -41,6 +42,7 @@ pub struct Transaction {
     tables: Tables,
     /// They keep its files from being deleted.
     pub(super) writes: Vec<Arc<Write>>,
+    recipes: Vec<Arc<remaking::Recipe>>,
     /// An answer that is read later sets it too.
     failed: Arc<AtomicBool>,
     /// It stands for a block that has ended with an earlier session.
@@ -536,6 +538,7 @@ impl Session {
                 times: StartTimes::default(),
                 tables: self.engine.tables.begin(Scope::Several),
                 writes: Vec::new(),
+                recipes: Vec::new(),
                 failed: Arc::default(),
                 is_lost: false,
                 is_lenient: false,

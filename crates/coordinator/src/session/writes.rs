@@ -49,6 +49,8 @@ impl Writing {
 pub(super) struct Staged {
     /// `None` if it had nothing to do.
     pub write: Option<Arc<Write>>,
+    /// Its query, if that would make the same rows again.
+    pub repeatable: Option<Lowered>,
     pub unrecorded: Unrecorded,
 }
 
@@ -120,7 +122,10 @@ impl Session {
             Ok(Some(Writing { change: Change::Append(table), .. })) => Some(table.clone()),
             _ => None,
         };
-        let Staged { write, unrecorded } = writer.run_as_of(revision, planned).await?;
+        let Staged { write, repeatable, unrecorded } = writer.run_as_of(revision, planned).await?;
+        if let Some((write, rows)) = write.as_ref().zip(repeatable) {
+            self.keep_recipe(write, rows);
+        }
         if let Some(transaction) = &mut self.transaction {
             transaction.writes.extend(write);
         }
@@ -155,16 +160,16 @@ impl Writer {
     /// It was `planned` on the tables as of `revision`, or later. If it fails, or planning has, the
     /// history is told.
     async fn run_as_of(self, revision: u64, planned: Result<Option<Writing>>) -> Result<Staged> {
-        let mut totals = Totals::default();
+        let (mut totals, mut repeatable) = (Totals::default(), None);
         let creates = matches!(planned, Ok(Some(Writing { change: Change::Create { .. }, .. })));
         let outcome = match planned {
-            Ok(Some(writing)) => self.write(writing, revision, &mut totals).await,
+            Ok(Some(writing)) => self.write(writing, revision, &mut totals, &mut repeatable).await,
             other => other.map(|_| (Rows(0), None)),
         };
         let rows = outcome.as_ref().map_or(Rows(0), |(rows, _)| *rows);
         let unrecorded = Unrecorded { record: self.record, totals, rows, creates };
         match outcome {
-            Ok((_, write)) => Ok(Staged { write, unrecorded }),
+            Ok((_, write)) => Ok(Staged { write, repeatable, unrecorded }),
             Err(error) => {
                 let _ = unrecorded.record(Some(&error)).await;
                 Err(error)
@@ -177,6 +182,7 @@ impl Writer {
         writing: Writing,
         revision: u64,
         totals: &mut Totals,
+        repeatable: &mut Option<Lowered>,
     ) -> Result<(Rows, Option<Arc<Write>>)> {
         let Writing { change, layout, rows, if_not_exists, read } = writing;
         let table = change.definition();
@@ -185,6 +191,9 @@ impl Writer {
         let mut files = Vec::new();
         if let Some(rows) = rows {
             let rows = rows.writing(write.target(), file_schema(&table.schema, &layout))?;
+            let is_of_use =
+                self.tables.catalog().has_several_statements() && rows.query.is_repeatable();
+            *repeatable = is_of_use.then(|| rows.clone());
             files = self.files_of(rows, totals, |file| write.hold(from_ref(file))).await?;
             files = self.interrupt.guard(write.secure(&files)).await?;
         }

@@ -162,6 +162,13 @@ impl Write {
         }
     }
 
+    /// Whether each of `files` names a holder that serves. It asks nobody.
+    pub fn can_reach(&self, files: &[WrittenFile]) -> bool {
+        let roster = self.storage.0.roster.borrow();
+        let mut stored = files.iter().filter_map(|written| written.file.stored.as_ref());
+        stored.all(|it| it.holders.iter().any(|holder| roster.serves(holder.disk)))
+    }
+
     /// Fails if its coordinator has been given up since it began, and its files with that.
     pub async fn check_open(&self) -> Result<()> {
         if self.storage.0.driver.whereabouts.reporting_since().is_none() {

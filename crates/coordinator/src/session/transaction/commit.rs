@@ -13,6 +13,7 @@ use pivotwell_dialect::{SCHEMA, quote_identifier};
 use pivotwell_protocol::{Error, Result, SqlState, Tenure};
 
 use super::Kind;
+use super::remaking::Suspects;
 use crate::session::statement::Command;
 use crate::session::{Outcome, Parameter, Session, Statement};
 use crate::storage::lost_file;
@@ -37,6 +38,9 @@ impl Session {
         match &mut self.transaction {
             Some(open) => open.times.statement = chrono::Utc::now(),
             None => self.begin_implicitly(),
+        }
+        if !is_control && !self.has_failed() {
+            self.remake_lost_files(Suspects::Unreachable).await?;
         }
         let mut tries = 0;
         loop {
@@ -104,7 +108,7 @@ impl Session {
     /// Ends the transaction only if it commits. `tenure` is that of a query that ends with it.
     async fn try_to_commit(&mut self, tenure: Option<Tenure>) -> Result<()> {
         let has_changes = self.tables().catalog().has_changes();
-        let outcome = if has_changes { self.commit_changes(tenure).await } else { Ok(()) };
+        let outcome = if has_changes { self.commit_with_all_files(tenure).await } else { Ok(()) };
         let state = outcome.as_ref().err().map(|error| error.state);
         self.commit_is_in_doubt = state == Some(SqlState::TRANSACTION_RESOLUTION_UNKNOWN);
         self.has_effects |= has_changes && outcome.is_ok() || self.commit_is_in_doubt;
@@ -118,6 +122,18 @@ impl Session {
             let _ = self.engine.threads.finish(catching_up).await;
         }
         Ok(())
+    }
+
+    async fn commit_with_all_files(&mut self, tenure: Option<Tenure>) -> Result<()> {
+        self.remake_lost_files(Suspects::Unreachable).await?;
+        let mut outcome = self.commit_changes(tenure).await;
+        for _ in 0..MOST_TRIES {
+            if outcome != Err(lost_file()) || !self.remake_lost_files(Suspects::All).await? {
+                break;
+            }
+            outcome = self.commit_changes(tenure).await;
+        }
+        outcome
     }
 
     async fn commit_changes(&mut self, tenure: Option<Tenure>) -> Result<()> {
