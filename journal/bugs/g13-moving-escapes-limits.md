@@ -11,5 +11,5 @@ coordinator is not refused.
 
 **Tests.** `test_g13_…` in `tests/bugs/test_gaps.py`.
 
-**Cost.** A user who is at `max_cursors` at the next coordinator gets `53400` there. The time depends on the
-two coordinators' clocks agreeing.
+**Cost.** A user who is at `max_cursors` at the next coordinator gets `53400` there. The time depended on the
+two coordinators' clocks agreeing, which is p43.

@@ -11,13 +11,15 @@ use crate::{Catalog, Durability, values};
 
 impl Catalog {
     /// Takes or renews the lease on `job` for `term`. Says whether this process now holds it.
+    /// One that seems to have far longer to run is from before the clock was set back, and is void.
     pub fn lease(&self, job: &str, term: Duration) -> Result<bool> {
         let database = self.database();
         let taken = database.write_rows(Durability::Soon, |db| {
             db.execute(
                 "INSERT INTO leases VALUES ($1, $2, now_micros() + $3)
                  ON CONFLICT (job) DO UPDATE SET holder = $2, expires_at = excluded.expires_at
-                 WHERE leases.holder = $2 OR leases.expires_at <= now_micros()",
+                 WHERE leases.holder = $2
+                     OR leases.expires_at NOT BETWEEN now_micros() + 1 AND now_micros() + 2 * $3",
                 &values![job, database.holder(), term],
             )
         })?;

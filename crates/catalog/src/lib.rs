@@ -51,7 +51,7 @@ pub use history::{
 };
 pub use manifests::{
     Change, Checked, ColumnRule, Constraints, Entry, Layout, Manifest, Manifests, Relisting,
-    Rounding, disks_changed, is_uncommitted,
+    Rounding, SignOfLife, disks_changed, is_uncommitted,
 };
 pub use ownership::{Coordinator, DISTINCT_IDS, LEASE, Member, Roll, Unfinished};
 pub use recorder::QueryChange;

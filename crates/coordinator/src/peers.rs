@@ -57,6 +57,8 @@ pub struct Peers {
     stopping: AtomicBool,
     /// When each query's client last said that it will come.
     reminders: Mutex<HashMap<QueryId, Instant>>,
+    /// When each unfinished query was first in the roll.
+    first_seen: Mutex<HashMap<QueryId, Instant>>,
 }
 
 #[derive(Default)]
@@ -135,6 +137,18 @@ impl Peers {
     /// How much longer the query's last reminder holds.
     pub fn patience_with(&self, query: QueryId) -> Option<Duration> {
         TIME_TO_RETURN.checked_sub(self.reminders.lock().get(&query)?.elapsed())
+    }
+
+    /// For how long this coordinator has known of the query. The time in its row is by another's
+    /// clock, which may be wrong or have been set since.
+    pub fn age_of(&self, query: QueryId) -> Duration {
+        self.first_seen.lock().get(&query).map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    fn note_queries(&self, roll: &Roll, at: Instant) {
+        let mut first_seen = self.first_seen.lock();
+        let queries = roll.queries.iter().map(|it| it.tenure.query);
+        *first_seen = queries.map(|it| (it, first_seen.get(&it).copied().unwrap_or(at))).collect();
     }
 
     /// Sends a client that can move to a coordinator that can serve it better.
@@ -224,6 +238,7 @@ impl Rounds {
             self.witness_since = Instant::now();
             self.strays.clear();
         }
+        self.engine.peers.note_queries(&roll, Instant::now());
         self.look_at(&roll);
         self.obey(&roll, &owned);
         if !self.engine.peers.stopping.load(Relaxed) {

@@ -21,14 +21,14 @@ mod upkeep;
 mod witnesses;
 mod writing;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pivotwell_catalog::{ArchiveRecord, Catalog};
+use pivotwell_catalog::{ArchiveRecord, Catalog, SignOfLife};
 use pivotwell_keeper::{Activity, Transfer};
 use pivotwell_protocol::{EpochId, Result};
 use pivotwell_transport::flight::Client;
@@ -70,6 +70,8 @@ struct Shared {
     underway: Mutex<BTreeSet<Transfer>>,
     /// When each was last begun.
     salvaged: Mutex<BTreeMap<Transfer, Instant>>,
+    /// The last of each other coordinator, and when it was first seen.
+    signs_of_life: Mutex<HashMap<SignOfLife, Instant>>,
     round_wanted: Notify,
 }
 
@@ -104,6 +106,7 @@ impl Storage {
             has_lease,
             underway,
             salvaged: Mutex::default(),
+            signs_of_life: Mutex::default(),
             round_wanted,
         }));
         storage.begin_epoch()?;
@@ -141,6 +144,7 @@ impl Storage {
         loop {
             let leased = self.blocking(|storage| {
                 storage.report()?;
+                storage.give_up_silent_coordinators()?;
                 let reaches_disks = storage.0.roster.borrow().members.values().any(Member::serves);
                 Ok(reaches_disks && storage.0.catalog.lease(LEASE.0, LEASE.1)?)
             });

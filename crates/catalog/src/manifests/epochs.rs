@@ -79,16 +79,19 @@ impl Catalog {
         })
     }
 
-    /// Closes the epochs, other than `own`, whose coordinators have neither reported nor renewed
-    /// their leases for `silence`.
-    pub fn close_silent_epochs(&self, own: EpochId, silence: Duration) -> Result<()> {
+    pub fn signs_of_life(&self) -> Result<Vec<SignOfLife>> {
+        let sql = format!("SELECT id, {SIGN_OF_LIFE} FROM epochs WHERE closed = 0");
+        self.database().glance(&sql, &[], |row| {
+            Ok(SignOfLife { epoch: EpochId(row.get::<i64>(0)? as u64), sign: row.get(1)? })
+        })
+    }
+
+    /// Closes the epochs of which these are still the `last` signs.
+    pub fn close_silent_epochs(&self, last: &[SignOfLife]) -> Result<()> {
+        let sql = format!("UPDATE epochs SET closed = 1 WHERE id = $1 AND {SIGN_OF_LIFE} = $2");
         self.database().write_rows(Durability::Soon, |db| {
-            let sql = "UPDATE epochs SET closed = 1
-                       WHERE closed = 0 AND id <> $1 AND heard_at < now_micros() - $2 AND NOT EXISTS (
-                           SELECT 1 FROM coordinators
-                           WHERE epoch = epochs.id AND renewed_at >= now_micros() - $2
-                       )";
-            db.execute(sql, &values![own.0 as i64, silence]).map(drop)
+            db.execute_each(&sql, last.iter().map(|it| values![it.epoch.0 as i64, it.sign]))
+                .map(drop)
         })
     }
 

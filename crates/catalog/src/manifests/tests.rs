@@ -100,8 +100,7 @@ fn an_epoch_that_was_given_up_commits_nothing_and_a_stale_list_of_holders_is_ign
         }
         assert_eq!(holders().holders, [DiskId(7)]);
 
-        std::thread::sleep(Duration::from_millis(5));
-        catalog.close_silent_epochs(EpochId(0), Duration::ZERO).unwrap();
+        catalog.close_silent_epochs(&catalog.signs_of_life().unwrap()).unwrap();
         assert!(!catalog.report_activity(EPOCH, &Default::default()).unwrap());
         assert!(commit(&catalog, Change::Append(table), &[3]).is_err());
         assert_eq!(parts(&catalog)[0], [1, 2]);
@@ -195,7 +194,10 @@ fn an_epoch_stays_open_while_its_coordinator_renews_its_lease() {
         catalog.join(crate::Member::default()).unwrap();
         let long_ago = |db: &Transaction| db.execute("UPDATE epochs SET heard_at = 0", &[]);
         catalog.database().write(crate::Durability::Now, long_ago).unwrap();
-        catalog.close_silent_epochs(EpochId(0), Duration::from_secs(600)).unwrap();
+        let before = catalog.signs_of_life().unwrap();
+        std::thread::sleep(Duration::from_millis(5));
+        catalog.renew(0, &[]).unwrap();
+        catalog.close_silent_epochs(&before).unwrap();
         assert!(catalog.report_activity(EPOCH, &Default::default()).unwrap());
     });
 }

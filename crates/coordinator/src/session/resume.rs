@@ -51,7 +51,7 @@ impl Session {
             engine.peers.check_fitness()?;
             let tenure = Tenure { query, epoch: found.takeovers };
             let cursor = account.charge_cursor(0, &limits)?;
-            interrupt.spend((chrono::Utc::now() - found.submitted_at).to_std().unwrap_or_default());
+            interrupt.spend(engine.peers.age_of(query));
             Ok(Some((take_over(&engine, tenure, user.name, Some(from)).await?, cursor)))
         });
         let (taken, cursor) = resuming.await?.unzip();

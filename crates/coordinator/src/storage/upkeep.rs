@@ -1,7 +1,7 @@
 //! The catalog's own upkeep, and what an administrator can ask for.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use pivotwell_catalog::is_uncommitted;
@@ -33,12 +33,6 @@ impl Storage {
             self.report()?;
         }
         let (epochs, manifests) = (catalog.epochs()?, catalog.manifests()?);
-        // While the database is away nobody can report, and that is held against nobody.
-        let listening_since = self.0.driver.whereabouts.reporting_since();
-        let has_listened = listening_since.is_some_and(|at| at.elapsed() > SILENT_COORDINATOR);
-        if has_listened && epochs.0.iter().any(|(&id, epoch)| id != own && !epoch.closed) {
-            catalog.close_silent_epochs(own, SILENT_COORDINATOR)?;
-        }
         // Only a query's first owner pins its files.
         let has_all_pins = !catalog.roll()?.has_query_in_transit();
         let mut ended = Vec::new();
@@ -61,6 +55,25 @@ impl Storage {
             catalog.release(&ended)?;
         }
         Ok(catalog.manifests()?.revision)
+    }
+
+    /// Every coordinator times the others' silences, by its own clock, and the keeper ends them.
+    pub(super) fn give_up_silent_coordinators(&self) -> Result<()> {
+        let (catalog, own) = (&self.0.catalog, self.epoch());
+        let others = catalog.signs_of_life()?.into_iter().filter(|it| it.epoch != own);
+        let mut seen = self.0.signs_of_life.lock();
+        *seen = others.map(|it| (it, seen.get(&it).copied().unwrap_or(Instant::now()))).collect();
+        // While the database is away nobody can report, and that is held against nobody.
+        let Some(listening_since) = self.0.driver.whereabouts.reporting_since() else {
+            return Ok(());
+        };
+        let silent = seen.iter().filter_map(|(sign, since)| {
+            (listening_since.max(*since).elapsed() > SILENT_COORDINATOR).then_some(*sign)
+        });
+        match Vec::from_iter(silent) {
+            silent if silent.is_empty() || !self.is_keeper() => Ok(()),
+            silent => catalog.close_silent_epochs(&silent),
+        }
     }
 
     /// From now on the worker is given no copies, and those that it has move to the others. Or else

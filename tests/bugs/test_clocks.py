@@ -1,0 +1,98 @@
+"""A wall clock that is wrong, or is set, changes only the times in the history."""
+
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import disks, flight
+from harness.cluster import Cluster, wait_until
+from harness.preload import preloading
+from tests.bugs.test_storage import run, small_cluster
+
+DAY = 86_400
+#: As it starts, a node reads by how many seconds its clock is ahead, from a file of its name.
+#: Its children inherit that.
+WRONG_CLOCK = r"""
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <sys/time.h>
+#include <time.h>
+#include <unistd.h>
+
+static long ahead;
+
+__attribute__((constructor)) static void start(int count, char **arguments) {
+    for (int at = 1; at + 1 < count; at++) {
+        if (strcmp(arguments[at], "--dir")) continue;
+        char path[4096];
+        snprintf(path, sizeof path, "%s/%s", getenv("CLOCKS"), basename(arguments[at + 1]));
+        FILE *file = fopen(path, "r");
+        if (file && fscanf(file, "%4000s", path) == 1) setenv("AHEAD", path, 1);
+    }
+    ahead = getenv("AHEAD") ? atol(getenv("AHEAD")) : 0;
+}
+
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    int outcome = syscall(SYS_clock_gettime, clock, now);
+    if (clock == CLOCK_REALTIME) now->tv_sec += ahead;
+    return outcome;
+}
+
+int gettimeofday(struct timeval *now, void *zone) {
+    int outcome = syscall(SYS_gettimeofday, now, zone);
+    now->tv_sec += ahead;
+    return outcome;
+}
+"""
+
+
+def with_clocks(folder: Path, ahead: list[int]) -> Cluster:
+    """One coordinator for each clock. SQLite has the time of whoever asks it."""
+    source = folder / "clock.c"
+    source.write_text(WRONG_CLOCK)
+    for number, seconds in enumerate(ahead):
+        (folder / f"coordinator-{number}").write_text(str(seconds))
+    environment = preloading(source, folder) | {"CLOCKS": str(folder)}
+    return small_cluster(folder, coordinators=len(ahead), catalog="sqlite", environment=environment)
+
+
+def test_p43_a_query_is_not_too_old_for_a_coordinator_whose_clock_is_ahead(tmp_path):
+    with with_clocks(tmp_path, [0, DAY]) as cluster:
+        wait_until(lambda: len(run(cluster, "SELECT name FROM system.coordinators")) == 2, "both")
+        with flight.bare(cluster) as client:
+            info = client.get_flight_info(flight.query("SELECT * FROM generate_series(1, 3000000)"))
+            cluster.coordinator.kill()
+        cluster.addresses = cluster.coordinators[1].doors
+        with flight.bare(cluster) as client:
+            assert client.do_get(info.endpoints[0].ticket).read_all().num_rows == 3_000_000
+
+
+def test_p44_no_transaction_is_given_up_for_a_silence_that_only_a_clock_shows(tmp_path):
+    """The transaction is idle for longer than a coordinator may be silent."""
+    with with_clocks(tmp_path, [0, DAY]) as cluster, cluster.connect() as connection:
+        connection.execute("CREATE TABLE t (n INT)")
+        with connection.transaction():
+            connection.execute("INSERT INTO t VALUES (1)")
+            time.sleep(15)
+        assert run(cluster, "SELECT n FROM t") == [(1,)]
+
+
+@pytest.mark.parametrize("change", ["DROP TABLE t", "a lost disk"])
+def test_p44_files_are_looked_after_though_the_clock_has_been_set_back(tmp_path, change):
+    with with_clocks(tmp_path, [DAY]) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n; CREATE TABLE u AS SELECT 1; DROP TABLE u")
+        disks.wait_until_whole(cluster)
+        (tmp_path / "coordinator-0").unlink()
+        cluster.coordinator.kill()
+        cluster.stop()
+        cluster.start()
+        if change == "a lost disk":
+            cluster.restart(cluster.workers[0], empty_disk=True)
+            wait_until(lambda: disks.copies_on(cluster.workers[0]), "a repair")
+        else:
+            run(cluster, change)
+            wait_until(lambda: not disks.copy_counts(cluster.workers), "its files to go")
