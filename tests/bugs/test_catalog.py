@@ -409,3 +409,22 @@ def test_s35_a_url_of_another_kind_is_not_taken_for_a_file(tmp_path, scheme):
     done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=60)
     assert done.returncode != 0 and "hunter2" not in done.stderr
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize(
+    "server",
+    [
+        "host=127.0.0.1 port=1 user=ada password=hunter2",
+        " password = hunter2 dbname = db",
+        "postgres:/ada:hunter2@127.0.0.1:1/db",
+        "postgresql:ada:hunter2@127.0.0.1",
+    ],
+)
+def test_s37_no_other_way_to_name_a_server_is_taken_for_a_file(tmp_path, server):
+    with small_cluster(tmp_path / "earlier", workers=1) as cluster:
+        assert catalog_command(cluster, "backup", "--to", tmp_path / "monday.db")
+    (here := tmp_path / "here").mkdir()
+    command = [paths.PROGRAM, "restore", "--catalog", server, "--from", tmp_path / "monday.db"]
+    done = subprocess.run(command, cwd=here, capture_output=True, text=True, timeout=60)
+    assert done.returncode != 0 and "hunter2" not in done.stderr
+    assert not list(here.iterdir())

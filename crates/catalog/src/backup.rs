@@ -27,7 +27,7 @@ const PIECE_BYTES: u64 = 1 << 20;
 /// tables, until two more backups have been made.
 pub fn back_up(location: &str, to: &Path) -> Result<()> {
     check_replaceable(to)?;
-    if !location.contains("://") {
+    if address::is_path(location) {
         check_is_catalog(location.as_ref())?;
     }
     let catalog = Database::open(location)?;

@@ -162,7 +162,7 @@ impl Database {
     pub fn open(location: &str) -> Result<Self> {
         let backend: Box<dyn Backend> = match postgres::is_url(location) {
             true => Box::new(postgres::Server::new(location)?),
-            false if location.contains("://") => return Err(address::invalid()),
+            false if !address::is_path(location) => return Err(address::invalid()),
             false => Box::new(sqlite::DatabaseFile::open(location.as_ref())?),
         };
         let (pool, turn, counters, went_back, synced) = Default::default();

@@ -62,6 +62,16 @@ pub fn place(config: &Config) -> String {
     format!("{}/{}", hosts.join(","), config.get_dbname().unwrap_or_default())
 }
 
+/// Not if it looks like any way to name a server, be it `psql`'s `host=… password=…` or a URL with a slip.
+pub fn is_path(location: &str) -> bool {
+    const KEYWORDS: [&str; 8] =
+        ["host", "hostaddr", "port", "dbname", "user", "password", "service", "sslmode"];
+    let start = |mark| location.split_once(mark).map_or("", |(start, _)| start.trim());
+    !location.contains("://")
+        && !["postgres", "postgresql"].contains(&start(':'))
+        && !KEYWORDS.contains(&start('='))
+}
+
 /// Whether it may hold a password.
 pub fn has_password(url: &str) -> bool {
     let has_one = |(login, _, options): (&str, _, &str)| {
