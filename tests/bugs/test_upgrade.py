@@ -195,6 +195,17 @@ def test_a_backup_from_before_an_upgrade_is_still_restored(tmp_path, catalog):
 
 
 @on_each_catalog
+def test_s36_a_backup_that_is_the_first_to_open_an_earlier_catalog_can_catch_up(tmp_path, catalog):
+    with earlier(tmp_path, catalog) as cluster:
+        backup = back_up(cluster)
+        cluster.start()
+        as_user(cluster, "root", "INSERT INTO t (n) VALUES (10)")
+        lose_catalog(cluster, backup)
+        assert as_user(cluster, "root", RECOVER) == []
+        assert as_user(cluster, "root", "SELECT count(*), max(n) FROM t") == [(11, 10)]
+
+
+@on_each_catalog
 def test_s33_no_layout_changes_under_a_coordinator_that_renews_its_lease(tmp_path, catalog):
     stop, later = threading.Event(), itertools.count(2**62)
 

@@ -34,7 +34,9 @@ pub fn back_up(location: &str, to: &Path) -> Result<()> {
     // A catalog that had never been opened is known for one only now.
     check_replaceable(to)?;
     check_same_cluster(&catalog, to)?;
-    let began = catalog.write(Durability::Now, begin_backup)?;
+    // A catalog that has just been upgraded has no key yet, and its archives will need one.
+    let began =
+        catalog.write(Durability::Now, |db| make_key(db).and_then(|()| begin_backup(db)))?;
     let revision = write_backup(&catalog, to, began);
     catalog.write(Durability::Now, |db| end_backup(db, began, revision.clone().ok()))?;
     revision.map(drop)

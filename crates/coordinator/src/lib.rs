@@ -97,6 +97,10 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let logins = Logins::new(catalog.clone());
     logins.prepare(&config.doors, &[config.sql, config.flight, config.http]).await?;
     let id = catalog.join(config.member())?;
+    // Before it has an epoch. The catalog may be old, and a stamp would part it from its archives.
+    if let Err(error) = session::record_missing_reads(&catalog) {
+        tracing::warn!(%error, "cannot record the columns that older views read");
+    }
     let base = pivotwell_dialect::session_state();
     let tables = Tables::new(catalog.clone(), base, &config.allow_paths)?;
     tables.analyze_automatically(config.auto_analyze);

@@ -68,6 +68,7 @@ pub use transaction::{Remains, lost_transaction};
 use upkeep::{INCOMPLETE_TABLES, Upkeep};
 use variables::Variables;
 pub use variables::{ArrowNumeric, is_variable};
+pub use views::record_missing_reads;
 use writes::Unrecorded;
 
 use crate::logins::Admission;

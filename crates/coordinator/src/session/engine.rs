@@ -54,9 +54,6 @@ impl Engine {
         sandboxes: Arc<Sandboxes>,
     ) -> Result<Self> {
         tables.find_stored_files_with(Arc::new(storage.clone()));
-        if let Err(error) = super::views::record_missing_reads(tables.catalog()) {
-            tracing::warn!(%error, "cannot record the columns that older views read");
-        }
         let peers = Arc::<Peers>::default();
         system::register(
             &tables,
