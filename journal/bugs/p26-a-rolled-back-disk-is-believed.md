@@ -1,4 +1,4 @@
-# p26, L12: a coordinator whose whole disk is rolled back gives old answers (narrowed twice; the rest cannot be fixed)
+# p26, L12: a coordinator whose whole disk is rolled back gives old answers (narrowed three times; the rest cannot be fixed)
 
 **How it showed.** The catalog and the file `stamp` were put back to before a view was replaced. The old view answered
 until a worker joined that knew better, and for good if all workers had been emptied. So it would at a coordinator that
@@ -14,15 +14,18 @@ been another coordinator. In all these cases half of the known disks must speak 
 no new disk, so none passes for a witness. If the record may have been rolled back and every known disk has been
 replaced, the catalog is refused until `ACCEPT CATALOG`.
 
+So is a catalog that has moved. One that is believed notes its home: the time of birth of its file, or in PostgreSQL the timeline and
+the OID of a table. A copy, a dump and a promoted standby have another, and a backup notes none that any database has.
+
 **Tests.** `test_p26_…` in `tests/bugs/test_recovery.py` and `tests/bugs/test_limits.py`. One of the latter is what is left,
 and is expected to fail.
 
 **Cost.** After a reboot, or as one of several, a coordinator that starts with most workers away waits for them, and
 after 45 s gives 55000. A cluster whose coordinator's machine restarts while all workers lose their disks needs
-`ACCEPT CATALOG`. `stamp` has three more words.
+`ACCEPT CATALOG`. So does a backup that is restored for nodes that are all new. `stamp` has three more words, and the catalog a counter `home`.
 
-**What is left, and why.** In the test that is left, the catalog is rolled back and the folder of every node is emptied. All
-that any node then has is a catalog that was once the latest, as it is when all nodes of a cluster of external tables restart
+**What is left, and why.** In the test that is left, the catalog is rolled back in place, as by a disk's snapshot, and the folder of every node is emptied. All
+that any node then has is a catalog that was once the latest, in the file in which it was, as it is when all nodes of a cluster of external tables restart
 with scratch disks. That one must answer, or no such cluster could come up without an administrator. The same holds, until one of them joins, if
 all that heard of the commit are within the half that is away: a cluster of two must restart with one worker lost.
 

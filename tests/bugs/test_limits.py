@@ -1,7 +1,10 @@
 """Promises that the documents admit are broken. `journal/bugs/` has the reason for each."""
 
 import contextlib
+import shutil
 import subprocess
+from collections.abc import Callable
+from pathlib import Path
 
 import adbc_driver_flightsql.dbapi as adbc
 import psycopg
@@ -152,19 +155,29 @@ def test_p26_a_disk_that_is_rolled_back_gives_no_old_answer(cluster, tmp_path):
         assert run(cluster, "SELECT n FROM v") == [(2,)]
 
 
-@known_issue("a catalog that is rolled back while every node's folder is emptied is believed")
-def test_p26_a_catalog_that_alone_is_left_gives_no_old_answer(cluster, tmp_path):
+def ask_an_old_catalog_that_alone_is_left(cluster: Cluster, old: Path, put_back: Callable) -> None:
     run(cluster, "CREATE VIEW v AS SELECT 1 AS n")
-    snapshot(cluster, tmp_path / "old.db")
+    snapshot(cluster, old)
     run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2 AS n")
     kill_all(cluster)
-    remove_catalog(cluster)
-    (tmp_path / "old.db").rename(cluster.folder / "catalog.db")
+    for log in cluster.folder.glob("catalog.db-*"):
+        log.unlink()
+    put_back(old, cluster.folder / "catalog.db")
     for node in cluster.nodes:
         cluster.restart(node, empty_disk=True)
     wait_until(lambda: cluster.active_workers() == 2, "the new workers")
     with may_refuse():
         assert run(cluster, "SELECT n FROM v") == [(2,)]
+
+
+def test_p26_a_catalog_that_alone_is_left_gives_no_old_answer(cluster, tmp_path):
+    ask_an_old_catalog_that_alone_is_left(cluster, tmp_path / "old.db", Path.rename)
+
+
+@known_issue("a catalog that is rolled back in place while every node is emptied is believed")
+def test_p26_nor_does_one_that_is_rolled_back_in_place(cluster, tmp_path):
+    """The file keeps its time of birth, as in a disk's snapshot."""
+    ask_an_old_catalog_that_alone_is_left(cluster, tmp_path / "old.db", shutil.copyfile)
 
 
 def test_f31_a_partition_folder_in_capitals_gives_its_value(cluster, tmp_path):

@@ -17,14 +17,29 @@ import pytest
 
 from harness import disks, flight, paths
 from harness.cluster import Cluster, Node, wait_until
+from harness.preload import preloading
 from harness.web import ask, log_in
 from tests.bugs import on_each_catalog
-from tests.bugs.test_catalog import kill_all, state_of
+from tests.bugs.test_catalog import kill_all, snapshot, state_of
 from tests.bugs.test_storage import error_of, retire, run
 
 RECOVER, ACCEPT = "ALTER SYSTEM RECOVER CATALOG", "ALTER SYSTEM ACCEPT CATALOG"
 NUMBERS = "SELECT n FROM t ORDER BY n"
 _lost = itertools.count()
+#: No listing of a worker's stored files ends while the file that `SLOW` names is there.
+SLOW_LISTING = r"""
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+DIR *opendir(const char *path) {
+    while (strstr(path, "/tables") && access(getenv("SLOW"), F_OK) == 0) usleep(10000);
+    return ((DIR *(*)(const char *))dlsym(RTLD_NEXT, "opendir"))(path);
+}
+"""
 
 
 def started(folder: Path, workers: int = 2, **options) -> Cluster:
@@ -390,6 +405,44 @@ def test_p26_an_emptied_disk_does_not_vouch_for_a_catalog(cluster):
     assert state_of(cluster, "SELECT * FROM v") == "55000"
 
 
+@on_each_catalog
+def test_p26_a_restored_catalog_that_alone_is_left_is_refused(tmp_path, catalog):
+    """The cluster's own catalog is not, so nodes may all have scratch disks."""
+
+    def start_with_empty_folders() -> None:
+        cluster.stop()
+        for node in cluster.nodes:
+            shutil.rmtree(node.dir)
+        cluster.start()
+
+    with started(tmp_path, catalog=catalog) as cluster:
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        backup = back_up(cluster)
+        run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
+        start_with_empty_folders()
+        assert run(cluster, "SELECT * FROM v") == [(2,)]
+        replace_catalog(cluster, backup)
+        for _ in range(2):
+            start_with_empty_folders()
+            assert state_of(cluster, "SELECT * FROM v") == "55000"
+        run(cluster, ACCEPT)
+        start_with_empty_folders()
+        assert run(cluster, "SELECT * FROM v") == [(1,)]
+
+
+def test_p26_a_standby_that_lagged_and_alone_is_left_is_refused(tmp_path):
+    with started(tmp_path, catalog="postgres") as cluster:
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        cluster.postgres.lag()
+        run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
+        cluster.stop()
+        cluster.postgres.fail_over()
+        for node in cluster.nodes:
+            shutil.rmtree(node.dir)
+        cluster.start()
+        assert state_of(cluster, "SELECT * FROM v") == "55000"
+
+
 def test_p26_a_coordinator_that_has_its_record_starts_with_any_disks(cluster):
     run(cluster, "CREATE VIEW v AS SELECT 1")
     kill_all(cluster)
@@ -463,6 +516,166 @@ def test_p40_a_write_at_another_coordinator_may_follow_an_acceptance_at_once(tmp
                 run(cluster, ACCEPT)
                 other.execute("INSERT INTO t VALUES (1)")
         assert run(cluster, NUMBERS) == [(1,)] * 4
+
+
+def test_p48_a_new_disk_stands_for_the_old_one_only_once_it_has_spoken(tmp_path):
+    """The catalog is rolled back in place. Each new disk joins, and is slow to say what it has."""
+    source, slow = tmp_path / "slow.c", tmp_path / "slow"
+    source.write_text(SLOW_LISTING)
+    environment = preloading(source, tmp_path) | {"SLOW": str(slow)}
+    with started(tmp_path, catalog="sqlite", environment=environment) as cluster:
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        snapshot(cluster, tmp_path / "old.db")
+        kill_all(cluster)
+        cluster.stop()
+        for worker in cluster.workers:
+            shutil.rmtree(worker.dir)
+        cluster.start()
+        run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
+        cluster.coordinator.kill()
+        for log in cluster.folder.glob("catalog.db-*"):
+            log.unlink()
+        shutil.copyfile(tmp_path / "old.db", cluster.catalog)
+        slow.touch()
+        cluster.restart(cluster.coordinator, empty_disk=True)
+        await_workers(cluster, 2)
+        assert state_of(cluster, "SET statement_timeout = '4s'; SELECT * FROM v") == "57014"
+        slow.unlink()
+        assert state_of(cluster, "SELECT * FROM v") == "55000"
+
+
+@pytest.mark.parametrize("since", ["the first workers joined", "another coordinator stood in"])
+def test_p48_a_restored_catalog_waits_for_the_workers(tmp_path, since):
+    def start_alone(empty_disk: bool) -> None:
+        cluster.restart(cluster.coordinator, empty_disk)
+        wait_until(lambda: cluster.active_workers() is not None, "the coordinator")
+
+    with started(tmp_path) as cluster:
+        first, own = cluster.coordinator, cluster.coordinator.command
+        if since == "the first workers joined":
+            kill_all(cluster)
+            cluster.set_catalog_aside("unused")
+            for worker in cluster.workers:
+                shutil.rmtree(worker.dir)
+            start_alone(empty_disk=True)
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        backup = back_up(cluster)
+        if since == "the first workers joined":
+            for worker in cluster.workers:
+                cluster.restart(worker)
+        else:
+            first.command = [it.replace(first.name, "standby") for it in own]
+            start_alone(empty_disk=False)
+        await_workers(cluster, 2)
+        run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
+        replace_catalog(cluster, backup)
+        first.command = own
+        start_alone(empty_disk=since == "the first workers joined")
+        for sql in ["SELECT * FROM v", "CREATE VIEW w AS SELECT 3"]:
+            assert state_of(cluster, f"SET statement_timeout = '4s'; {sql}") in ("55000", "57014")
+        for worker in cluster.workers:
+            cluster.restart(worker)
+        await_workers(cluster, 2)
+        assert run(cluster, RECOVER) == []
+        assert run(cluster, "SELECT * FROM v") == [(2,)]
+
+
+def next_query_id(cluster: Cluster) -> int:
+    run(cluster, "SELECT * FROM generate_series(1, 2)")
+    return run(cluster, "SELECT max(query_id) FROM system.queries")[0][0]
+
+
+@on_each_catalog
+def test_p45_a_backup_that_is_restored_twice_gives_out_no_id_again(tmp_path, catalog):
+    with started(tmp_path, catalog=catalog) as cluster:
+        backup, given = back_up(cluster), [next_query_id(cluster)]
+        for _ in range(2):
+            lose_catalog(cluster, backup)
+            given.append(next_query_id(cluster))
+        assert given[0] < given[1] < given[2]
+
+
+@pytest.mark.parametrize("how", ["a backup is copied into place", RECOVER, ACCEPT])
+def test_p45_no_query_goes_on_from_a_journal_that_has_gone_back(tmp_path, how):
+    with started(tmp_path, coordinators=2, catalog="sqlite") as cluster:
+        with flight.bare(cluster) as client:
+            rows = flight.query("SELECT * FROM generate_series(1, 100000000)")
+            reader = client.do_get(client.get_flight_info(rows).endpoints[0].ticket)
+            reader.read_chunk()
+            old = back_up(cluster)
+            if how in (RECOVER, ACCEPT):
+                snapshot(cluster, old := tmp_path / "old.db")
+                run(cluster, "CREATE VIEW v AS SELECT 1")
+            kill_all(cluster)
+        cluster.stop()
+        cluster.set_catalog_aside("lost")
+        shutil.copy(old, cluster.catalog)
+        cluster.start()
+        if how in (RECOVER, ACCEPT):
+            run(cluster, how)
+        with contextlib.closing(sqlite3.connect(cluster.catalog)) as catalog:
+            assert catalog.execute("SELECT count(*) FROM journals").fetchone() == (0,)
+
+
+@on_each_catalog
+def test_p46_a_worker_that_was_away_does_not_undo_an_acceptance(tmp_path, catalog):
+    """It remembers a commit of a coordinator that the catalog has never heard of."""
+    with started(tmp_path, workers=3, catalog=catalog) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        backup = back_up(cluster)
+        cluster.stop()
+        cluster.start()
+        *present, away = cluster.workers
+        run(cluster, "CREATE TABLE later WITH (copies = 3) AS SELECT 2 AS n")
+        for worker in cluster.workers:
+            worker.kill()
+        cluster.restart(cluster.coordinator)
+        for worker in present:
+            cluster.restart(worker)
+        await_workers(cluster, 2)
+        run(cluster, "CREATE VIEW v AS SELECT 3")
+        replace_catalog(cluster, backup)
+        for node in [cluster.coordinator, *present]:
+            cluster.restart(node)
+        await_workers(cluster, 2)
+        run(cluster, ACCEPT)
+        cluster.restart(away)
+        wait_until(
+            lambda: disks.worker_states(cluster).get(away.name, "joining") != "joining", "it"
+        )
+        assert run(cluster, NUMBERS) == [(1,)]
+        wait_until(lambda: list((away.dir / "tables/set-aside").glob("*")), "its later file")
+
+
+def test_p47_an_acceptance_without_witnesses_holds_at_every_coordinator(tmp_path):
+    with started(tmp_path, coordinators=2) as cluster:
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        replace_catalog(cluster, back_up(cluster))
+        for worker in cluster.workers:
+            shutil.rmtree(worker.dir)
+        for node in cluster.coordinators:
+            (node.dir / "stamp").touch()
+        cluster.start()
+        with cluster.connect(cluster.coordinators[1]) as other:
+            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+                other.execute("SELECT * FROM v")
+            run(cluster, ACCEPT)
+            other.execute("CREATE TABLE t AS SELECT * FROM v")
+        assert run(cluster, "SELECT * FROM t") == [(1,)]
+
+
+def test_p47_disks_that_an_acceptance_gave_up_are_not_waited_for_again(tmp_path):
+    """They held files, so the catalog goes on listing them."""
+    with started(tmp_path, workers=3) as cluster:
+        run(cluster, "CREATE TABLE t WITH (copies = 3) AS SELECT 1 AS n")
+        kill_all(cluster)
+        cluster.restart(cluster.coordinator, empty_disk=True)
+        cluster.restart(cluster.workers[0])
+        await_workers(cluster, 1)
+        run(cluster, ACCEPT)
+        cluster.restart(cluster.coordinator, empty_disk=True)
+        await_workers(cluster, 1)
+        assert run(cluster, NUMBERS) == [(1,)]
 
 
 @pytest.mark.parametrize("then", ["had no users", "had another password"])

@@ -16,7 +16,8 @@ use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundK
 use serde::{Deserialize, Serialize};
 
 use crate::backup::insert;
-use crate::manifests::{REVISION, accounts_for, add_epochs, read_epochs};
+use crate::history::forget_running_queries;
+use crate::manifests::{REVISION, add_epochs, read_epochs};
 use crate::migrations::LAYOUT;
 use crate::statistics::without_sample;
 use crate::{Catalog, Durability, Row, Transaction, values};
@@ -118,8 +119,7 @@ impl Catalog {
 impl Changes {
     fn read(db: &Transaction, head: Option<ArchiveMark>) -> Result<Self> {
         let epochs = read_epochs(db)?;
-        let (Some(stamp), true) =
-            (epochs.stamp(), head.is_none_or(|it| accounts_for(&epochs, it.stamp)))
+        let (Some(stamp), true) = (epochs.stamp(), head.is_none_or(|it| epochs.know(it.stamp)))
         else {
             return Err(refusal("the archive has a commit that the catalog lacks"));
         };
@@ -180,10 +180,10 @@ impl Changes {
         let epoch = |&(committed, doubted)| Epoch { committed, doubted, ..Epoch::default() };
         let archived = Epochs(self.epochs.iter().map(|(id, it)| (*id, epoch(it))).collect());
         let own = read_epochs(db)?;
-        if accounts_for(&own, self.span.mark.stamp) {
+        if own.know(self.span.mark.stamp) {
             return Ok(false);
         }
-        if own.stamp().is_some_and(|last| !accounts_for(&archived, last)) {
+        if own.stamp().is_some_and(|last| !archived.know(last)) {
             return Err(refusal(
                 "the catalog and the archive each have commits that the other lacks",
             )
@@ -212,6 +212,7 @@ impl Changes {
         db.execute("UPDATE stored_tables SET changed = $1, purged = $1, appended = $1", &revision)?;
         db.execute("UPDATE disks SET changed = $1", &revision)?;
         db.advance(RECOVERIES, 1)?;
+        forget_running_queries(db)?;
         begin_lineage(db).map(|()| true)
     }
 

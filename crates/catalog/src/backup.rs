@@ -12,8 +12,10 @@ use std::path::Path;
 use pivotwell_protocol::{Error, Result, SqlState};
 use ring::digest;
 
-use crate::database::{log, sqlite};
+use crate::archive::make_key;
+use crate::database::{address, log, sqlite};
 use crate::history::forget_running_queries;
+use crate::home::uproot;
 use crate::manifests::{REVISION, begin_backup, end_backup};
 use crate::ownership::LEASE;
 use crate::{Database, Durability, Row, Transaction, Value, migrations, values};
@@ -95,7 +97,7 @@ pub fn restore(from: &Path, location: &str) -> Result<()> {
                      file if it has one.",
                 ));
             }
-            copy(source, target).and_then(|()| forget_running_queries(target))
+            copy(source, target)
         })
     })?;
     catalog.close();
@@ -218,7 +220,8 @@ fn copy(source: &Transaction, target: &Transaction) -> Result<()> {
         target.execute(&format!("DELETE FROM {table}"), &[])?;
         insert(target, table, &source.rows(&format!("SELECT * FROM {table}"), &[])?)?;
     }
-    Ok(())
+    forget_running_queries(target)?;
+    uproot(target)
 }
 
 /// The rows may be from either kind of database.

@@ -101,6 +101,9 @@ trait Backend: Send + Sync {
         Vec::new()
     }
 
+    /// An expression for a positive number that a copy of the database does not share.
+    fn identity(&self) -> String;
+
     /// Where the database is, without any password.
     fn place(&self) -> String;
 }
@@ -176,6 +179,10 @@ impl Database {
 
     pub fn place(&self) -> String {
         self.0.backend.place()
+    }
+
+    pub(crate) fn identity(&self) -> String {
+        self.0.backend.identity()
     }
 
     pub(crate) fn files(&self) -> Vec<PathBuf> {

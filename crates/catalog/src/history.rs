@@ -25,6 +25,8 @@ pub use retention::{Retention, SavedPicture};
 const IDS_RESERVED_AT_ONCE: u64 = 1000;
 /// A standby may never have heard of the last ids, and clients still come for those queries' rows.
 const IDS_SKIPPED_AT_A_FAILOVER: u64 = 10_000 * IDS_RESERVED_AT_ONCE;
+/// No cluster uses its ids up faster than this.
+const MICROS_AN_ID: u64 = 100;
 /// Ids that have waited this long while another coordinator reserved later ones are skipped too, so
 /// that the order of ids is that of time, give or take this much.
 const IDS_STALE_AFTER: Duration = Duration::from_secs(1);
@@ -122,11 +124,15 @@ impl QueryIds {
     }
 }
 
-/// For a catalog that has gone back to a backup. Clients may still ask for the rest of a query, whose
-/// journal then lacks pages that they have, or whose id it does not know and would give out again.
+/// For a catalog that has gone back. Clients may still ask for the rest of a query, whose journal
+/// then lacks pages that they have, or whose id it does not know and would give out again.
+///
+/// It may go back to the same moment more than once, so the ids catch up with the clock.
 pub(crate) fn forget_running_queries(db: &Transaction) -> Result<()> {
     db.execute("DELETE FROM journals", &[])?;
-    db.advance(QUERY_IDS, IDS_SKIPPED_AT_A_FAILOVER).map(drop)
+    let now = db.value::<u64>("SELECT now_micros()", &[])?.unwrap_or(0);
+    let behind = (now / MICROS_AN_ID).saturating_sub(db.counter(QUERY_IDS)?);
+    db.advance(QUERY_IDS, if behind > 0 { behind } else { IDS_SKIPPED_AT_A_FAILOVER }).map(drop)
 }
 
 impl Catalog {

@@ -13,6 +13,7 @@ mod counts;
 mod database;
 pub mod encoding;
 mod history;
+mod home;
 mod lease;
 mod manifests;
 mod migrations;

@@ -25,7 +25,8 @@ pub use self::changes::{Change, Relisting};
 pub(crate) use self::changes::{has_rows_since, mark_dropped, save_written, stamp};
 pub(crate) use self::disks::check as check_disks;
 pub use self::disks::{Checked, disks_changed};
-pub(crate) use self::epochs::{Stamps, accounts_for, add_epochs, read_epochs};
+pub use self::epochs::SignOfLife;
+pub(crate) use self::epochs::{Stamps, add_epochs, read_epochs};
 pub use self::kept::is_uncommitted;
 pub(crate) use self::kept::{begin_backup, end_backup};
 use crate::{Catalog, Row, Transaction, values};
@@ -130,6 +131,8 @@ pub struct Description {
 pub struct KnownDisk {
     pub holder: Arc<Holder>,
     pub retiring: bool,
+    /// The catalog was accepted without it, and it has not joined since.
+    pub is_given_up: bool,
 }
 
 #[derive(Default)]
@@ -195,16 +198,19 @@ fn catch_up(db: &Transaction, old: &Manifests) -> Result<Manifests> {
         let (name, dropped, appended) = (row.get(6)?, row.get(3)?, row.get(7)?);
         tables.insert(id, Arc::new(Manifest { name, layout, changed, appended, dropped, entries }));
     }
-    let disks = db.map("SELECT id, name, address, retiring FROM disks", &[], |row| {
+    let revision = db.counter(REVISION)?;
+    let disks = db.map("SELECT id, name, address, retiring, changed FROM disks", &[], |row| {
         let disk = DiskId(row.get::<i64>(0)? as u64);
         let holder = Arc::new(Holder { disk, name: row.get(1)?, address: row.get(2)?, zone: None });
-        Ok((disk, KnownDisk { holder, retiring: row.get(3)? }))
+        // It is 0 after an upgrade.
+        let changed: u64 = row.get(4)?;
+        let is_given_up = changed > 0 && pivotwell_keeper::has_leapt(changed, revision);
+        Ok((disk, KnownDisk { holder, retiring: row.get(3)?, is_given_up }))
     })?;
     let backups = db.map("SELECT earliest, latest FROM backups", &[], |row| {
         Ok(row.get(0)?..=row.get::<Option<u64>>(1)?.unwrap_or(u64::MAX))
     })?;
-    let (revision, disks) = (db.counter(REVISION)?, disks.into_iter().collect());
-    Ok(Manifests { revision, tables, disks, backups })
+    Ok(Manifests { revision, tables, disks: disks.into_iter().collect(), backups })
 }
 
 /// Each part follows the earlier ones, unless the row is older than that part is.

@@ -8,6 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use pivotwell_protocol::{EpochId, FileId, Stamp};
 use serde::{Deserialize, Serialize};
 
+/// A catalog that is accepted goes on from this far ahead, beyond any revision that a disk remembers.
+pub const LEAP: u64 = 1 << 36;
+
+/// Whether the catalog was accepted between these two revisions.
+pub fn has_leapt(from: u64, to: u64) -> bool {
+    to.saturating_sub(from) > LEAP / 2
+}
+
 /// What one coordinator says of itself. It stays true until the coordinator says something else.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Activity {
@@ -50,9 +58,15 @@ impl Epochs {
         stamps.filter(|stamp| stamp.revision > 0).max()
     }
 
-    /// If not, the catalog is older than the disk that remembers this commit, or is another's.
+    /// Whether the catalog has this commit, or has been accepted without it. If not, it is older
+    /// than the witness that remembers the commit, or is another cluster's.
     pub fn know(&self, stamp: Stamp) -> bool {
-        self.0.get(&stamp.epoch).is_some_and(|it| it.doubted || it.committed >= stamp.revision)
+        stamp.revision == 0
+            || self
+                .0
+                .get(&stamp.epoch)
+                .is_some_and(|it| it.doubted || it.committed >= stamp.revision)
+            || self.stamp().is_some_and(|last| has_leapt(stamp.revision, last.revision))
     }
 
     /// No query reads the table as of an earlier revision, and none will.

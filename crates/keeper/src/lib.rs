@@ -10,6 +10,6 @@ mod round;
 #[cfg(test)]
 mod tests;
 
-pub use epochs::{Activity, Epoch, Epochs, Fate};
+pub use epochs::{Activity, Epoch, Epochs, Fate, LEAP, has_leapt};
 pub use merging::to_merge;
 pub use round::{DiskState, FileState, Plan, Presence, Survey, Transfer, plan, salvageable};

@@ -142,6 +142,11 @@ impl Backend for Server {
         false
     }
 
+    /// A dump gives a table a new OID, and a promotion or a recovery to a point begins a timeline.
+    fn identity(&self) -> String {
+        "(coalesce(timeline(), 0) << 32) + 'counters'::regclass::oid::bigint".into()
+    }
+
     fn place(&self) -> String {
         self.place.to_string()
     }

@@ -2,12 +2,12 @@
 
 use std::fs::{File, Permissions};
 use std::io::ErrorKind;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use pivotwell_protocol::{Error, Result, SqlState};
@@ -193,6 +193,13 @@ impl Backend for DatabaseFile {
 
     fn files(&self) -> Vec<PathBuf> {
         log::files_of(&self.path).into()
+    }
+
+    /// The file's time of birth, or else its inode.
+    fn identity(&self) -> String {
+        let Ok(file) = self.path.metadata() else { return "1".into() };
+        let born = file.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+        (born.map_or(file.ino(), |at| at.as_nanos() as u64) % (1 << 62) + 1).to_string()
     }
 
     fn place(&self) -> String {

@@ -50,6 +50,15 @@ pub(crate) fn check<'a>(
     release(db, writes.iter().map(|it| it.write))
 }
 
+/// Lists these disks, as changed at `revision`.
+pub(super) fn note_witnesses(db: &Transaction, disks: &[Arc<Holder>], revision: u64) -> Result<()> {
+    db.execute_each(
+        "INSERT INTO disks VALUES ($1, $2, $3, 0, $4) ON CONFLICT (id) DO UPDATE SET changed = $4",
+        disks.iter().map(|it| values![it.disk.0 as i64, it.name, it.address, revision]),
+    )
+    .map(drop)
+}
+
 impl Catalog {
     /// Records who has these disks now, and forgets the `gone` ones.
     pub fn note_disks(&self, seen: &[Arc<Holder>], gone: &[DiskId]) -> Result<()> {

@@ -1,18 +1,29 @@
 //! What each coordinator is reading and writing, as far as deleting files is concerned.
 
-use std::time::Duration;
+use std::sync::Arc;
 
-use pivotwell_keeper::{Activity, Epoch, Epochs};
-use pivotwell_protocol::{EpochId, Error, Result, Stamp};
+use pivotwell_keeper::{Activity, Epoch, Epochs, LEAP};
+use pivotwell_protocol::{EpochId, Error, Holder, Result, Stamp};
 
 use super::changes::stamp;
+use super::disks::note_witnesses;
 use super::{REVISION, decode, encode};
 use crate::archive::begin_lineage;
 use crate::database::{SYNCS, repeated};
+use crate::history::forget_running_queries;
 use crate::{Catalog, Durability, Transaction, values};
 
-/// A restored catalog goes on from this far ahead, beyond any revision that a disk remembers.
-const LEAP: u64 = 1 << 36;
+/// When a coordinator last reported, and last renewed its lease.
+const SIGN_OF_LIFE: &str = "heard_at
+    + coalesce((SELECT max(renewed_at) FROM coordinators WHERE epoch = epochs.id), 0)";
+
+/// An open epoch, and a number that changes whenever its coordinator reports or renews its lease.
+/// It is no time, since the database's clock can be set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SignOfLife {
+    pub epoch: EpochId,
+    sign: i64,
+}
 
 /// With what this process stamps its changes, and the last stamp that it has left.
 #[derive(Default)]
@@ -66,7 +77,7 @@ impl Catalog {
 
     /// Whether it has this commit, or has been accepted without it.
     pub fn accounts_for(&self, stamp: Stamp) -> Result<bool> {
-        self.database().read(|db| Ok(accounts_for(&read_epochs(db)?, stamp)))
+        self.database().read(|db| Ok(read_epochs(db)?.know(stamp)))
     }
 
     /// Says whether the epoch is still open.
@@ -105,7 +116,13 @@ impl Catalog {
     }
 
     /// Declares that this catalog is the cluster's, though disks remember the later commits `ahead`.
-    pub fn accept_as_latest(&self, own: EpochId, ahead: &[Stamp]) -> Result<()> {
+    /// Its witnesses are from now on the disks that were `heard`, and those that join later.
+    pub fn accept_as_latest(
+        &self,
+        own: EpochId,
+        ahead: &[Stamp],
+        heard: &[Arc<Holder>],
+    ) -> Result<()> {
         let no_activity = encode(&Activity::default())?;
         self.database().write(Durability::Now, |db| {
             db.execute_each(
@@ -115,7 +132,10 @@ impl Catalog {
             let sql = "UPDATE epochs SET closed = 1, doubted = 1 WHERE id <> $1";
             db.execute(sql, &values![own.0 as i64])?;
             let latest = ahead.iter().map(|stamp| stamp.revision).max().unwrap_or(0);
-            db.advance(REVISION, latest.saturating_sub(db.counter(REVISION)?) + LEAP)?;
+            let leapt =
+                db.advance(REVISION, latest.saturating_sub(db.counter(REVISION)?) + LEAP)?;
+            note_witnesses(db, heard, leapt)?;
+            forget_running_queries(db)?;
             begin_lineage(db)?;
             stamp(db, own).map(drop)
         })
@@ -130,12 +150,6 @@ pub(crate) fn read_epochs(db: &Transaction) -> Result<Epochs> {
         Ok((EpochId(row.get::<i64>(0)? as u64), epoch))
     })?;
     Ok(Epochs(epochs.into_iter().collect()))
-}
-
-/// Whether the catalog that has these epochs has this commit, or has been accepted without it.
-pub(crate) fn accounts_for(epochs: &Epochs, stamp: Stamp) -> bool {
-    let has_leapt = |last: Stamp| last.revision > stamp.revision + LEAP / 2;
-    stamp.revision == 0 || epochs.know(stamp) || epochs.stamp().is_some_and(has_leapt)
 }
 
 /// Takes in the epochs of a catalog that was further than this one. What they had begun is over.

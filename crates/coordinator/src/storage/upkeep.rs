@@ -9,7 +9,7 @@ use pivotwell_keeper::Fate;
 use pivotwell_protocol::{Error, FileReply, FileRequest, Health, Inventory, Result, SqlState};
 
 use super::Storage;
-use super::roster::Roster;
+use super::roster::{Member, Roster};
 
 /// After this long without a report, a coordinator's writes are given up and its pins lapse.
 const SILENT_COORDINATOR: Duration = Duration::from_secs(10);
@@ -130,7 +130,9 @@ impl Storage {
         let mut ahead: Vec<_> = self.0.roster.borrow().ahead().map(|(_, stamp)| stamp).collect();
         ahead.extend(self.0.witnesses.ahead());
         let accepting = self.blocking(move |storage| {
-            storage.0.catalog.accept_as_latest(storage.epoch(), &ahead)?;
+            let members = storage.0.roster.borrow().members.clone().into_values();
+            let heard = Vec::from_iter(members.filter(Member::is_heard).map(|it| it.holder));
+            storage.0.catalog.accept_as_latest(storage.epoch(), &ahead, &heard)?;
             storage.believe_catalog()?;
             Ok(storage.0.catalog.epochs()?.stamp())
         });

@@ -13,6 +13,8 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::StreamExt;
@@ -48,6 +50,8 @@ pub(super) struct Witnesses {
     recorded: Mutex<Option<(u64, bool)>>,
     /// The latest revision that enough witnesses have.
     told: Mutex<u64>,
+    /// The catalog has been told that it is believed where it is.
+    has_settled: AtomicBool,
 }
 
 /// The catalog is believed once nothing stands against it, and then until a disk is found to be ahead.
@@ -63,7 +67,7 @@ struct Standing {
 struct Quorum {
     /// Half are enough for a coordinator that has its own record. It may have none, or only a copy.
     needs_most: bool,
-    /// The record may have been rolled back, and so may the catalog. Then it is not believed merely
+    /// The record or the catalog may have been put back. Then the catalog is not believed merely
     /// because every disk that could contradict it has been replaced.
     needs_one: bool,
 }
@@ -82,10 +86,17 @@ impl Witnesses {
         let (path, cluster) = (dir.join(RECORD), catalog.cluster_id()?);
         let boot = std::fs::read_to_string(BOOT_ID).unwrap_or("unknown".into()).trim().to_owned();
         let record = Record::read(&path, &cluster);
-        let awaited = match &record {
-            _ if catalog.manifests()?.disks.is_empty() => None,
+        let by_record = match &record {
             Some(record) => record.quorum(&path, &boot),
             None => Some(Quorum { needs_most: true, needs_one: false }),
+        };
+        // A copy may be from before any disk joined, or before another coordinator stood in.
+        let awaited = if catalog.has_moved()? {
+            Some(Quorum { needs_most: by_record.is_some_and(|it| it.needs_most), needs_one: true })
+        } else if catalog.manifests()?.disks.is_empty() {
+            None
+        } else {
+            by_record
         };
         let behind = match &record {
             Some(Record { stamp, .. }) if !catalog.accounts_for(*stamp)? => Some(*stamp),
@@ -93,8 +104,8 @@ impl Witnesses {
         };
         let (standing, was_shared) =
             (Mutex::new(Standing { behind, awaited }), record.is_some_and(|it| it.is_shared));
-        let (recorded, told) = Default::default();
-        Ok(Self { path, cluster, boot, was_shared, standing, recorded, told })
+        let (recorded, told, has_settled) = Default::default();
+        Ok(Self { path, cluster, boot, was_shared, standing, recorded, told, has_settled })
     }
 
     pub fn believe(&self) -> bool {
@@ -188,12 +199,14 @@ impl Roster {
         self.members.get(&disk).is_some_and(|member| member.is_heard())
     }
 
-    /// How many of the known disks have spoken, and how many may yet. One that was retired or
-    /// replaced never will.
+    /// How many of the known disks have spoken, and how many may yet. One that was retired,
+    /// given up, or replaced by one that has spoken is not expected to.
     fn heard_and_silent(&self, known: &Manifests) -> (usize, usize) {
-        let names: BTreeSet<_> = self.members.values().map(|it| &it.holder.name).collect();
+        let spoken = self.members.values().filter(|it| it.is_heard());
+        let names: BTreeSet<_> = spoken.map(|it| &it.holder.name).collect();
         let expected = known.disks.iter().filter(|(disk, it)| {
-            self.members.contains_key(disk) || !it.retiring && !names.contains(&it.holder.name)
+            self.members.contains_key(disk)
+                || !(it.retiring || it.is_given_up || names.contains(&it.holder.name))
         });
         let heard = expected.clone().filter(|(disk, _)| self.has_heard(**disk)).count();
         (heard, expected.count() - heard)
@@ -232,7 +245,7 @@ impl Storage {
         }
         let witnesses = &self.0.witnesses;
         if witnesses.awaited().is_some() && witnesses.ahead().is_none() {
-            let known = self.blocking(|storage| storage.0.catalog.manifests()).await?;
+            let known = self.blocking(Self::latest_manifests).await?;
             let enough = |it: &Roster| {
                 it.ahead().next().is_some() || it.awaits_nobody(&known, witnesses.awaited())
             };
@@ -302,21 +315,32 @@ impl Storage {
     fn review_catalog(&self) -> Result<()> {
         let (catalog, witnesses) = (&self.0.catalog, &self.0.witnesses);
         let Standing { behind, awaited } = *witnesses.standing.lock();
-        if behind.is_some_and(|stamp| catalog.accounts_for(stamp) == Ok(true)) {
+        let has_caught_up = behind.is_none_or(|stamp| catalog.accounts_for(stamp) == Ok(true));
+        let known = catalog.manifests()?;
+        let is_proven = {
+            let roster = self.0.roster.borrow();
+            roster.has_heard_enough(&known, awaited) && roster.ahead().next().is_none()
+        };
+        if has_caught_up && (behind.is_some() || is_proven && awaited.is_some()) {
             // If another coordinator has accepted it, that has closed this one's epoch.
             self.report()?;
             witnesses.standing.lock().behind = None;
         }
-        let known = catalog.manifests()?;
-        let is_proven =
-            witnesses.ahead().is_none() && self.0.roster.borrow().has_heard_enough(&known, awaited);
-        if is_proven && self.0.roster.borrow().ahead().next().is_none() {
+        if has_caught_up && is_proven {
             self.believe_catalog()?;
         }
         Ok(())
     }
 
+    fn latest_manifests(&self) -> Result<Arc<Manifests>> {
+        self.0.catalog.refresh().and_then(|()| self.0.catalog.manifests())
+    }
+
     pub(super) fn believe_catalog(&self) -> Result<()> {
+        if !self.0.witnesses.has_settled.load(Relaxed) {
+            self.0.catalog.settle()?;
+            self.0.witnesses.has_settled.store(true, Relaxed);
+        }
         if std::mem::take(&mut *self.0.witnesses.standing.lock()).awaited.is_some() {
             self.0.round_wanted.notify_one();
         }

@@ -1,0 +1,43 @@
+//! Tells the catalog that coordinators have used from a copy of it, which may be of any age.
+//!
+//! A catalog that is believed notes its home: a number that its database has, and no copy shares.
+
+use pivotwell_protocol::Result;
+
+use crate::{Catalog, Durability, Transaction, values};
+
+const HOME: &str = "home";
+/// No database has it.
+const NOWHERE: u64 = i64::MAX as u64;
+
+impl Catalog {
+    /// Whether it has been copied, restored or failed over since it last [settled](Self::settle).
+    pub fn has_moved(&self) -> Result<bool> {
+        let (noted, now) = self.homes()?;
+        Ok(noted != 0 && noted != now)
+    }
+
+    /// Notes that it is the cluster's catalog where it now is.
+    pub fn settle(&self) -> Result<()> {
+        match self.homes()? {
+            (noted, now) if noted == now => Ok(()),
+            (_, now) => self.database().write_rows(Durability::Now, |db| note(db, now)),
+        }
+    }
+
+    /// The one that it has noted, or else 0, and the one that it has.
+    fn homes(&self) -> Result<(u64, u64)> {
+        let now = format!("SELECT {}", self.database().identity());
+        self.database().read(|db| Ok((db.counter(HOME)?, db.value(&now, &[])?.unwrap_or(0))))
+    }
+}
+
+/// For a copy, which may be put into the very file or database that it came from.
+pub(crate) fn uproot(db: &Transaction) -> Result<()> {
+    note(db, NOWHERE)
+}
+
+fn note(db: &Transaction, home: u64) -> Result<()> {
+    let sql = "INSERT INTO counters VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET value = $2";
+    db.execute(sql, &values![HOME, home]).map(drop)
+}

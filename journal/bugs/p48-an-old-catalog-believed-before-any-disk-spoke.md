@@ -1,0 +1,18 @@
+# p48: an old catalog was believed before any disk had spoken
+
+**How it showed.** After a restore a revoked user read a replaced view, and a `CREATE USER` was confirmed, so that `RECOVER CATALOG` refused.
+Every disk was intact and knew better. It happened if all disks had been replaced since the backup, if the backup was from before the first worker
+joined, or if another coordinator had stood in meanwhile, never at the same time.
+
+**Found by** a tester of the operator's tools.
+
+**Cause.** A known disk was no longer waited for as soon as a worker of its name had joined, before that had said what it has. A catalog that lists no disk
+waited for none. And a coordinator that had never seen another took its own record for proof.
+
+**Fix.** A new disk stands for the old one only once it has spoken. A catalog that has been restored, copied or failed over (p26) needs
+half of the disks that it knows, and at least one, whatever the coordinator's record says.
+
+**Tests.** `test_p48_…` in `tests/bugs/test_recovery.py`.
+
+**Cost.** The first start after a restore waits for the workers. If none has a disk that the backup knows, and nothing has changed since, it takes
+`ACCEPT CATALOG`.
