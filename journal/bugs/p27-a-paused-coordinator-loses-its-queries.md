@@ -9,4 +9,6 @@ a Flight SQL client has a journal from which it could go on.
 **Tests.** `test_p27_…` in `tests/bugs/test_admitted.py`, expected to fail.
 
 **Tried.** Nothing. The fence must stay: `test_a_coordinator_that_sleeps_for_30_s_wakes_to_no_effect` asks for this very error.
+The other coordinator has by then told everyone that the query failed, and has let its files go. To wake and go on would make both false,
+and to wait longer before that would only move the limit, and keep a dead coordinator's queries on the workers for as long.
 No row is wrong, and no confirmed write is lost.

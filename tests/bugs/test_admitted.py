@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import json
 import os
 import random
 import signal
@@ -16,6 +17,8 @@ import pyarrow
 import pytest
 
 from benchmarks import misestimates
+from benchmarks.scale import report
+from benchmarks.scale.steps import JOINS
 from harness import datasets, flight, paths
 from harness.cluster import Cluster, wait_until
 from harness.database import Database
@@ -24,7 +27,7 @@ from harness.scenes import after
 from harness.shell import Shell
 from harness.statistics import LIES
 from harness.web import ask
-from tests.bugs import known_issue, test_security
+from tests.bugs import known_issue, test_security, test_stability
 from tests.bugs.test_files import attach, may_refuse, write
 from tests.bugs.test_promises import HOLD_SYNCS
 from tests.bugs.test_storage import run, small_cluster
@@ -65,6 +68,31 @@ def test_c28_a_users_limit_is_that_of_the_cluster(tmp_path):
         wait_until(lambda: watcher.execute(sessions).fetchone() == (2,), "the news to spread")
         with pytest.raises(psycopg.OperationalError, match="too many connections"):
             cluster.connect(second, user="bob").close()
+
+
+@known_issue(
+    "some dozens of users whose tasks never end can keep another user waiting", strict=False
+)
+def test_c41_any_number_of_users_leave_room_for_a_lookup(tmp_path):
+    with (
+        test_stability.running(tmp_path, workers=1, slots=2, memory="1GiB") as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        for user in range(40):
+            connection = stack.enter_context(cluster.connect(user=f"user{user}"))
+            for name in "ab":
+                test_stability.leave_open(connection, name, test_stability.LONG_TASKS)
+        # Each round of guests takes two seconds.
+        test_stability.assert_serves_others(cluster, lookups=100)
+
+
+@known_issue("on separate machines, 240 and 1,000 workers missed their targets for efficiency")
+@pytest.mark.parametrize(("workers", "target"), [(240, 0.7), (1000, 0.5)])
+def test_m9_the_recorded_runs_on_separate_machines_keep_their_efficiency(workers, target):
+    """One machine cannot make such a run, so this judges those of `benchmarks.scale`."""
+    files = {it: paths.ROOT / f"benchmarks/results/scale/{it}.jsonl" for it in (16, workers)}
+    runs = {size: list(map(json.loads, it.read_text().splitlines())) for size, it in files.items()}
+    assert report.efficiency(runs, JOINS)[1] >= target
 
 
 def test_k43_a_repeatable_read_of_an_external_table_gives_the_same_rows_or_fails(tmp_path):
