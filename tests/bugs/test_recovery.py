@@ -580,6 +580,35 @@ def test_p48_a_restored_catalog_waits_for_the_workers(tmp_path, since):
         assert run(cluster, "SELECT * FROM v") == [(2,)]
 
 
+@pytest.mark.parametrize("zones", ["aaabb", "aaaaaab", "aaabc"])
+def test_s38_a_confirmed_change_outlives_the_catalog_and_a_zone(tmp_path, zones):
+    """The other zones answer late. The coordinator dies as soon as the last change is confirmed."""
+    placed = "SELECT count(*) FROM system.workers WHERE state = 'active' AND zone IS NOT NULL"
+    with started(tmp_path, workers=len(zones)) as cluster:
+        for worker, zone in zip(cluster.workers, zones, strict=True):
+            worker.command += ["--zone", zone]
+            cluster.restart(worker)
+        wait_until(lambda: run(cluster, placed) == [(len(zones),)], "the zones")
+        near, far = cluster.workers[: zones.count("a")], cluster.workers[zones.count("a") :]
+        backup = back_up(cluster)
+        run(cluster, "CREATE VIEW v AS SELECT 0")
+        late = threading.Timer(0.4, lambda: [worker.resume() for worker in far])
+        with cluster.connect() as connection:
+            for worker in far:
+                worker.pause()
+            late.start()
+            for n in [1, 2, 3]:
+                connection.execute(f"CREATE OR REPLACE VIEW v AS SELECT {n}")
+            cluster.coordinator.kill()
+        late.join()
+        replace_catalog(cluster, backup)
+        for node in [cluster.coordinator, *near]:
+            shutil.rmtree(node.dir)
+        cluster.start()
+        run(cluster, RECOVER)
+        assert run(cluster, "SELECT * FROM v") == [(3,)]
+
+
 def next_query_id(cluster: Cluster) -> int:
     run(cluster, "SELECT * FROM generate_series(1, 2)")
     return run(cluster, "SELECT max(query_id) FROM system.queries")[0][0]

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use pivotwell_catalog::ArchiveRecord;
 use pivotwell_protocol::{
     Archive, ArchiveMark, ArchivePiece, Error, FileReply, FileRequest, Holder, Result, Stamp,
-    take_apart,
+    count_zones, take_apart,
 };
 
 use super::Storage;
@@ -42,19 +42,30 @@ impl Roster {
 }
 
 impl Storage {
-    /// Returns once most archives have this commit. The next disk stands in for one that fails, and
-    /// if none is left the commit goes without: a full cluster must still be able to drop a table.
+    /// Returns once most archives have this commit, and not only those of one zone. The next disk
+    /// stands in for one that fails, and if none is left the commit goes without: a full cluster must
+    /// still be able to drop a table.
     pub(super) async fn archive(&self, stamp: Stamp) {
-        let mut disks = self.0.roster.borrow().archivists().into_iter();
-        let send = |holder| tokio::spawn(self.clone().archive_on(holder, stamp));
-        let mut sending: FuturesUnordered<_> = disks.by_ref().take(ARCHIVES).map(send).collect();
-        let mut wanted = sending.len() / 2 + 1;
-        while wanted > 0
-            && let Some(outcome) = sending.next().await
+        let mut asked = self.0.roster.borrow().archivists();
+        let mut spare = asked.split_off(ARCHIVES.min(asked.len()));
+        let send = |holder: Arc<Holder>| {
+            tokio::spawn(self.clone().archive_on(holder.clone(), stamp))
+                .map(|has_it| (holder, has_it.unwrap_or(false)))
+        };
+        let mut sending: FuturesUnordered<_> = asked.iter().cloned().map(send).collect();
+        let zones = |disks: &[Arc<Holder>]| count_zones(disks.iter().map(Arc::as_ref));
+        let (most, mut done) = (asked.len() / 2 + 1, Vec::new());
+        while (done.len() < most || zones(&done) < zones(&asked).min(2))
+            && let Some((holder, has_it)) = sending.next().await
         {
-            match outcome {
-                Ok(true) => wanted -= 1,
-                _ => sending.extend(disks.next().map(send)),
+            if has_it {
+                done.push(holder);
+                continue;
+            }
+            asked.retain(|it| it.disk != holder.disk);
+            if let Some(next) = take_apart(&mut spare, &asked) {
+                asked.push(next.clone());
+                sending.push(send(next));
             }
         }
     }

@@ -8,7 +8,7 @@
 //! coordinator's own record, or if that may be old itself, enough of the disks that the catalog
 //! knew before. A new disk has been told nothing, and is no witness.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -21,7 +21,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use pivotwell_catalog::{Catalog, Manifests};
-use pivotwell_protocol::{DiskId, EpochId, Error, FileRequest, Result, SqlState, Stamp};
+use pivotwell_protocol::{DiskId, EpochId, Error, FileRequest, Holder, Result, SqlState, Stamp};
 
 use super::Storage;
 use super::roster::Roster;
@@ -225,6 +225,23 @@ impl Roster {
     }
 }
 
+/// Whether most of the `serving` disks have been `told`, and half of those that the loss of any one
+/// zone would leave.
+fn are_enough(told: &BTreeSet<DiskId>, serving: &[Arc<Holder>]) -> bool {
+    if told.len() <= serving.len() / 2 {
+        return false;
+    }
+    let mut zones = BTreeMap::<_, (usize, usize)>::new();
+    for (zone, disk) in serving.iter().filter_map(|it| Some((it.zone.as_ref()?, it.disk))) {
+        let (told_there, all_there) = zones.entry(zone).or_default();
+        (*told_there, *all_there) =
+            (*told_there + usize::from(told.contains(&disk)), *all_there + 1);
+    }
+    zones
+        .values()
+        .all(|(told_there, all_there)| 2 * (told.len() - told_there) >= serving.len() - all_there)
+}
+
 impl Storage {
     /// Whether [`Self::await_catalog`] would succeed at once.
     pub fn believes_catalog(&self) -> bool {
@@ -371,7 +388,7 @@ impl Storage {
         }
     }
 
-    /// Tells all disks of a commit. It waits for most of them, and for the `holders` of its files.
+    /// Tells all disks of a commit. It waits for [enough](are_enough) of them, and for the `holders` of its files.
     pub(super) async fn witness(&self, stamp: Stamp, mut holders: BTreeSet<DiskId>) -> Result<()> {
         self.archive(stamp).await;
         let serving: Vec<_> = {
@@ -379,8 +396,7 @@ impl Storage {
             roster.members.values().filter(|it| it.serves()).map(|it| it.holder.clone()).collect()
         };
         holders.retain(|&disk| serving.iter().any(|it| it.disk == disk));
-        let most = serving.len() / 2 + 1;
-        let telling = serving.into_iter().map(|holder| {
+        let telling = serving.iter().cloned().map(|holder| {
             let storage = self.clone();
             tokio::spawn(async move {
                 let mut roster = storage.0.roster.subscribe();
@@ -392,19 +408,19 @@ impl Storage {
                 }
             })
         });
-        let (mut telling, mut told) = (telling.collect::<FuturesUnordered<_>>(), 0);
+        let (mut telling, mut told) = (telling.collect::<FuturesUnordered<_>>(), BTreeSet::new());
         let recorded = self
             .blocking(move |it| {
                 it.0.witnesses.record(stamp, &it.0.catalog).map_err(Error::internal)
             })
             .await;
-        while (told < most || !holders.is_empty())
+        while !(holders.is_empty() && are_enough(&told, &serving))
             && let Some(Ok((disk, has_it))) = telling.next().await
         {
             holders.remove(&disk);
-            told += usize::from(has_it);
+            told.extend(has_it.then_some(disk));
         }
-        if let (Err(cause), 0) = (recorded, told) {
+        if let (Err(cause), 0) = (recorded, told.len()) {
             let message = "the change is in the catalog, but no disk could take note of it";
             return Err(Error::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message)
                 .with_detail(cause.message));

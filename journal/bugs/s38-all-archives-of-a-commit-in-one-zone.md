@@ -1,0 +1,15 @@
+# s38: a commit was confirmed while all of its archives were in one zone
+
+**How it showed.** Five workers in two zones, the farther 25 ms away. The near zone was lost with the coordinator and the catalog.
+`RECOVER CATALOG` succeeded, and the last confirmed views were missing. With inserts it failed, since a witness was ahead of every archive left.
+
+**Found by** a tester of the operator's tools.
+
+**Cause.** A commit waited for any three of five archives, and for most disks as witnesses. The near zone answers first, and was enough for both.
+
+**Fix.** It also waits for archives in two zones, if two serve, and an archive that fails is replaced from a zone that has none. Among the witnesses
+must be half of the disks that the loss of any one zone would leave.
+
+**Test.** `test_s38_…` in `tests/bugs/test_recovery.py`.
+
+**Cost.** With zones, a commit takes two round trips to another zone. If all other zones stall, it waits until their workers are taken for silent.
