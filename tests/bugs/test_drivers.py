@@ -414,3 +414,27 @@ def test_k68_an_option_of_a_connection_outlasts_a_rollback(cluster, option):
                 cursor.execute("SELECT (timestamptz '2020-01-01 20:00+00')::date")
                 assert cursor.fetchall() == [(datetime.date(2020, 1, 2),)]
             connection.rollback()
+
+
+INSERT = "INSERT INTO t VALUES (?)"
+REFUSALS = {
+    "ingestion": lambda it: it.adbc_ingest("t", pa.table({"a": [2]}), mode="append"),
+    "two rows": lambda it: it.execute(INSERT, pa.record_batch({"a": [2, 3]})),
+    "a struct": lambda it: it.execute(INSERT, [{"x": 1}]),
+    "a long numeric": lambda it: [it.execute("SELECT avg(1e30 * n) FROM wide"), it.fetchall()],
+}
+
+
+@pytest.mark.parametrize("refused", REFUSALS.values(), ids=REFUSALS)
+def test_k69_every_error_over_flight_fails_its_transaction(cluster, db, refused):
+    db.execute("CREATE OR REPLACE TABLE wide AS SELECT 1::numeric AS n")
+    connection = adbc.connect(f"grpc://{cluster.addresses['flight']}")
+    with connection.cursor() as cursor:
+        cursor.execute("CREATE OR REPLACE TABLE t (a int)")
+        with pytest.raises((adbc.Error, OSError)):
+            refused(cursor)
+    with pytest.raises(adbc.Error):
+        connection.commit()
+    with contextlib.suppress(adbc.Error):
+        connection.close()
+    assert db.execute("SELECT a FROM t").fetchall() == [(1,)]

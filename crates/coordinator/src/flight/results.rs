@@ -243,6 +243,7 @@ impl Delivery {
                 failed => failed,
             };
             if let Err(error) = &ending {
+                answer.fail_origin(error);
                 answer.fail(error).await;
             }
             interrupt.end();

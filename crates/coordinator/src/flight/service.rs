@@ -25,7 +25,7 @@ use super::prepared::{Prepared, no_columns};
 use super::results::{Confirmations, Delivery};
 use super::{Server, metadata, parameters};
 use crate::door::{Peer, is_local};
-use crate::session::{LatestQuery, Outcome};
+use crate::session::{LatestQuery, Outcome, Parameter};
 
 /// How long a poll waits for the first rows before it answers with the progress.
 const POLL_WAIT: Duration = Duration::from_secs(1);
@@ -47,6 +47,12 @@ enum Started {
     Complete(Box<FlightInfo>),
 }
 
+/// What a `DoPut` has brought.
+enum Put {
+    Bound(Prepared),
+    Update(String, Vec<Vec<Parameter>>),
+}
+
 impl Service {
     async fn start(&self, descriptor: &FlightDescriptor) -> Result<Started> {
         let command = command(descriptor.cmd.clone())?;
@@ -62,7 +68,7 @@ impl Service {
             let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(descriptor.cmd.clone()));
             return complete(schema_bytes(batch.schema_ref())?, vec![endpoint]);
         };
-        let values = prepared.only_run().await?;
+        let values = self.guest.failing(prepared.only_run().await).await?;
         match self.guest.run(prepared.sql, values).await? {
             (Outcome::Rows(answer), interrupt) => {
                 let (results, identity) = (&self.server.results, &self.guest.identity);
@@ -218,7 +224,20 @@ impl Service {
         Ok(results.read(delivery, position.rows, confirmations).map_err(status).boxed())
     }
 
-    async fn put(&self, mut incoming: Streaming<FlightData>) -> Result<Vec<u8>> {
+    async fn put(&self, incoming: Streaming<FlightData>) -> Result<Vec<u8>> {
+        Ok(match self.guest.failing(self.receive(incoming).await).await? {
+            Put::Bound(query) => {
+                let prepared_statement_handle = Some(query.handle());
+                DoPutPreparedStatementResult { prepared_statement_handle }.encode_to_vec()
+            }
+            Put::Update(sql, runs) => {
+                let touched = self.guest.update(sql, runs).await?;
+                DoPutUpdateResult { record_count: touched.unwrap_or(0) }.encode_to_vec()
+            }
+        })
+    }
+
+    async fn receive(&self, mut incoming: Streaming<FlightData>) -> Result<Put> {
         let (mut values, mut bytes) = (Vec::new(), 0);
         while let Some(data) = incoming.message().await.map_err(|it| malformed(it.message()))? {
             bytes += data.encoded_len() + size_of::<FlightData>();
@@ -236,12 +255,10 @@ impl Service {
         let prepared = Prepared { values, ..prepared };
         if let Command::CommandPreparedStatementQuery(_) = command {
             prepared.only_run().await?;
-            let prepared_statement_handle = Some(prepared.handle());
-            return Ok(DoPutPreparedStatementResult { prepared_statement_handle }.encode_to_vec());
+            return Ok(Put::Bound(prepared));
         }
-        let runs = self.guest.failing(prepared.runs().await).await?;
-        let touched = self.guest.update(prepared.sql, runs).await?;
-        Ok(DoPutUpdateResult { record_count: touched.unwrap_or(0) }.encode_to_vec())
+        let runs = prepared.runs().await?;
+        Ok(Put::Update(prepared.sql, runs))
     }
 
     async fn exchange(&self, mut incoming: Streaming<FlightData>) -> Result<Messages<FlightData>> {

@@ -289,10 +289,8 @@ impl Answer {
             _ => most,
         };
         let batch = reader.next(most.min(remaining), &self.interrupt).await;
-        // Drivers cancel an answer of which they have read enough.
-        if batch.as_ref().is_err_and(|it| ![Error::cancelled(), abandoned(), unread()].contains(it))
-        {
-            self.origin.as_ref().inspect(|origin| origin.fail());
+        if let Err(error) = &batch {
+            self.fail_origin(error);
         }
         if let (Verb::Fetch { remaining }, Ok(Some(batch))) = (&mut self.verb, &batch) {
             *remaining -= batch.num_rows() as u64;
@@ -300,6 +298,14 @@ impl Answer {
             reader.owed = if is_latest { *remaining } else { reader.owed };
         }
         batch
+    }
+
+    /// Fails the transaction in which it began. But drivers cancel an answer of which they have
+    /// read enough.
+    pub fn fail_origin(&self, error: &Error) {
+        if ![Error::cancelled(), abandoned(), unread()].contains(error) {
+            self.origin.as_ref().inspect(|origin| origin.fail());
+        }
     }
 
     /// Stops the query, because its rows could not be delivered.
