@@ -1347,3 +1347,19 @@ def test_g27_a_file_of_iceberg_is_not_the_one_that_had_its_name(
     add(table, [100, 200, 300])
     assert rows(db, "SELECT sum(rate) FROM t") == [(600,)]
     assert rows(db, "SELECT sum(rate) FROM t WHERE rate > 50") == [(600,)]
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        ("SELECT id FROM t WHERE coalesce(delay, 0) > 0", "2"),
+        ("SELECT 2 NOT IN (SELECT id FROM t WHERE greatest(delay, 0) > 0)", "f"),
+        ("CREATE TABLE s AS SELECT * FROM t WHERE false; SELECT count(city) FROM s", "0"),
+    ],
+)
+def test_g28_a_scan_that_its_types_rule_out_still_finds_new_columns(db, tmp_path, sql, expected):
+    write(tmp_path / "a.parquet", id=[1], delay=pa.nulls(1))
+    attach(db, tmp_path)
+    write(tmp_path / "b.parquet", id=[2], delay=[5], city=["Oslo"])
+    with db.transaction(force_rollback=True):
+        assert db.pgconn.exec_(sql.encode()).get_value(0, 0) == expected.encode()

@@ -186,6 +186,9 @@ impl Request {
             let planned = plan(self).await;
             if planned.as_ref().is_err_and(|error| error.state == SqlState::UNDEFINED_COLUMN) {
                 tables.look_for_columns(&self.pinned)?;
+            } else if planned.is_ok() && !matches!(self.purpose, Purpose::Describing) {
+                // The optimizer may have dropped a scan, by types that its files would have changed.
+                tables.look_for_wanted_columns(&self.pinned)?;
             }
             if tables.times_grown() == before {
                 return planned;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::datatypes::SchemaRef;
-use pivotwell_catalog::{Catalog, Table};
+use pivotwell_catalog::{Catalog, Table, TableDefinition};
 use pivotwell_protocol::{Error, Format, Result};
 
 use super::footer::Footer;
@@ -75,10 +75,12 @@ impl Tables {
 
     /// A table that cannot be read stays as it is. Whatever reads it next will say why.
     pub(super) async fn grow(&self, table: &Arc<Table>) {
-        let definition = &table.definition;
-        let is_parquet = matches!(definition.format, Format::Parquet { .. });
-        if is_parquet && !definition.declared && !definition.is_stored() {
+        if can_grow(&table.definition) {
             drop(self.lister(table).select(table, &[&[]], Columns::All).await);
         }
     }
+}
+
+pub(super) fn can_grow(table: &TableDefinition) -> bool {
+    matches!(table.format, Format::Parquet { .. }) && !table.declared && !table.is_stored()
 }

@@ -45,6 +45,7 @@ use self::filter::Filter;
 pub use self::listings::Listings;
 pub use self::server::{Sent, TableServer};
 use self::wanted::Wanted;
+use super::growth::can_grow;
 use super::listing::Columns;
 use super::{PinnedTable, Selection};
 use crate::lower::Lowered;
@@ -62,6 +63,8 @@ pub enum Question {
     Changes,
     Select(Vec<Scans>),
     Grow(Vec<String>),
+    /// The same, but for those that have been selected from.
+    GrowUnlisted(Vec<String>),
     Exists(String),
     Stored(String),
     Grantable,
@@ -217,14 +220,16 @@ impl RemoteTables {
         self.ask(Question::Grow(self.names_in(statements).unwrap_or_default()))
     }
 
-    /// Only those of the pinned tables in which a new column would change what `statements` mean.
+    /// Only those of the pinned tables in which a new column would change what `statements` mean,
+    /// and whose files the statement has not listed.
     pub fn look_for_wanted_columns(&self, statements: &[Statement]) -> Result<()> {
         let (wanted, mut names) = (Wanted::by(statements), self.names_in(statements)?);
         names.retain(|name| {
-            let tables = self.0.tables.lock();
-            tables.get(name).is_some_and(|it| wanted.can_grow(name, &it.definition.schema))
+            self.0.tables.lock().get(name).is_some_and(|it| {
+                can_grow(&it.definition) && wanted.can_grow(name, &it.definition.schema)
+            })
         });
-        self.ask(Question::Grow(names))
+        if names.is_empty() { Ok(()) } else { self.ask(Question::GrowUnlisted(names)) }
     }
 
     fn names_in(&self, statements: &[Statement]) -> Result<Vec<String>> {

@@ -1,6 +1,6 @@
 //! The coordinator's side: it answers a planning process during one statement.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 
 use arrow::datatypes::DataType;
@@ -46,6 +46,8 @@ pub struct TableServer {
     pinned: Vec<PinnedTable>,
     /// Where those begin that were pinned last.
     pinned_last: usize,
+    /// The names of those whose files have been selected from.
+    listed: HashSet<String>,
     lists: Vec<Arc<Vec<ListedFile>>>,
     written: Option<Arc<Table>>,
     /// Set in a transaction that is repeatable.
@@ -62,6 +64,7 @@ impl TableServer {
             grown_before,
             pinned,
             pinned_last: 0,
+            listed: HashSet::new(),
             lists,
             written,
             listings: None,
@@ -99,10 +102,10 @@ impl TableServer {
                 (changes, self.pinned[self.pinned_last..].iter().all(is_current))
             })),
             Question::Select(scans) => encode(self.select(scans, link).await),
-            Question::Grow(names) => {
-                let named = names.iter().filter_map(|name| catalog.table(name)).collect_vec();
-                join_all(named.iter().map(|table| tables.grow(table))).await;
-                encode(Ok(()))
+            Question::Grow(names) => encode(self.grow(names).await),
+            Question::GrowUnlisted(mut names) => {
+                names.retain(|name| !self.listed.contains(name));
+                encode(self.grow(names).await)
             }
             Question::Exists(name) => encode(Ok(catalog.table(&name).is_some())),
             Question::Stored(name) => encode(tables.stored_table(&name).map(|(table, layout)| {
@@ -190,11 +193,19 @@ impl TableServer {
         pin
     }
 
+    async fn grow(&self, names: Vec<String>) -> Result<()> {
+        let named = names.iter().filter_map(|name| self.tables.catalog().table(name)).collect_vec();
+        join_all(named.iter().map(|table| self.tables.grow(table))).await;
+        Ok(())
+    }
+
     async fn select(
         &mut self,
         tables: Vec<Scans>,
         link: Link<Reply, Question>,
     ) -> Result<Vec<Vec<Selection>>> {
+        let named = tables.iter().filter_map(|it| self.pinned.get(it.table));
+        self.listed.extend(named.map(|it| it.name().to_owned()));
         // Listings ask from several threads, and one may go on after another has failed.
         let open = Arc::new(Mutex::new(Some(link)));
         let shared = open.clone();
