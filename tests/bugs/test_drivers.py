@@ -438,3 +438,25 @@ def test_k69_every_error_over_flight_fails_its_transaction(cluster, db, refused)
     with contextlib.suppress(adbc.Error):
         connection.close()
     assert db.execute("SELECT a FROM t").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("end", ["commit", "rollback"])
+def test_k67_the_late_reply_to_a_binding_splits_no_transaction(tmp_path, end):
+    with Cluster(tmp_path, **SMALL) as cluster:
+        with cluster.connect() as db:
+            db.execute("CREATE TABLE t (a int)")
+        url = f"grpc://{cluster.addresses['flight']}"
+        connection = adbc.connect(url, autocommit=end == "rollback")
+        cursor = connection.cursor()
+        cursor.execute(INSERT, [1])
+        if end == "rollback":
+            connection.adbc_connection.set_autocommit(False)
+        restart(cluster)
+        with contextlib.suppress(adbc.Error):
+            cursor.execute(INSERT, [2])
+            getattr(connection.adbc_connection, end)()
+        for it in (cursor, connection):
+            with contextlib.suppress(adbc.Error):
+                it.close()
+        with cluster.connect() as db:
+            assert db.execute("SELECT a FROM t").fetchall() == ([] if end == "commit" else [(1,)])

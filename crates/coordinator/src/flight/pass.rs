@@ -3,9 +3,10 @@
 //! A client's library may reconnect unasked. The new session then either is as the old one was, or
 //! fails its first statement and says what was lost.
 //!
-//! A driver takes the pass of a stream only at the stream's end. It may read a `DoGet` long after
-//! later calls, so that has no pass. It never reads a `DoPut` to its end, so what one changes is
-//! [recorded](Record) in the catalog, where the next session looks for something newer.
+//! A driver takes the pass of a stream only at the stream's end. For a `DoGet` or a `DoPut` that
+//! may be long after later calls, or never, so they replace no pass. What a `DoPut` changes is
+//! [recorded](Record) in the catalog instead, where the next session looks for something newer. So
+//! is the first change in a driver's transaction, whose commit thus rests on no order of replies.
 
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
@@ -64,7 +65,12 @@ impl Record {
         user: &str,
     ) -> Result<Carried> {
         let mut now = Carried { version: self.0.version, ..now };
-        if (may_be_missed || now.version.records > 0) && !now.means_the_same(&self.0) {
+        let has_first_change = matches!(
+            (&self.0.transaction, &now.transaction),
+            (Some((_, Remains::Whole { is_lenient: true, .. })), Some((_, Remains::Lost)))
+        );
+        let is_recorded = may_be_missed || has_first_change || now.version.records > 0;
+        if is_recorded && !now.means_the_same(&self.0) {
             now.version.records += 1;
             let (catalog, user) = (catalog.clone(), user.to_owned());
             let (session, text) = (now.version.session, now.encode());

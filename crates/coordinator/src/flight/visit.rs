@@ -79,20 +79,21 @@ impl Visit {
         };
         let service = FlightServiceServer::new(service);
         let [is_get, is_put] = ["/DoGet", "/DoPut"].map(|it| request.uri().path().ends_with(it));
+        let has_pass = matches!(Credentials::read(request.headers()), Ok(Credentials::Pass { .. }));
         let request = request.map(|body| allowance.clone().meter(body, MAX_REQUEST_BYTES));
         let mut response =
             service.max_decoding_message_size(MAX_REQUEST_BYTES).call(request).await?;
         if let Err(error) = allowance.answered() {
             return Ok(status(error).into_http());
         }
-        if is_get {
+        if is_get && has_pass {
             return Ok(response);
         }
         let carried = match guest.carried(is_put).await {
             Ok(carried) => carried,
             Err(error) => return Ok(status(error).into_http()),
         };
-        if let Some(pass) = pass(&token, &carried) {
+        if let Some(pass) = pass(&token, &carried).filter(|_| !(is_put && has_pass)) {
             response.headers_mut().insert(AUTHORIZATION, pass);
         }
         Ok(response)
