@@ -1,7 +1,9 @@
 """Whole statements that differed from PostgreSQL 15, found beside the bugs of `test_sql.py`."""
 
+import psycopg
 import pytest
 
+from harness.cluster import Cluster
 from tests.bugs.test_sql import agree, both_refuse, cases, ours, outcome, referee, servers
 
 __all__ = ["agree", "both_refuse", "ours", "referee", "servers"]
@@ -601,3 +603,59 @@ def test_q122_concat_and_format_print_any_type(agree, sql):
 
 def test_q123_distinct_on_takes_an_array_of_several_dimensions(agree):
     agree("SELECT DISTINCT ON (x) x, id FROM (SELECT ARRAY[[a]] AS x, id FROM u) z ORDER BY x, id")
+
+
+@cases(
+    window="(SELECT id, rank() OVER (ORDER BY id) FROM t ORDER BY b DESC)",
+    distinct_on="(SELECT DISTINCT ON (b) id FROM t ORDER BY b DESC)",
+    drawn="(SELECT id, random() FROM t ORDER BY -b)",
+    limited="(SELECT id FROM t ORDER BY b OFFSET 1)",
+    materialized=f"MATERIALIZED (SELECT id + 0 AS id FROM {SORTED} WHERE id > 1)",
+)
+def test_q124_a_with_query_that_is_computed_once_keeps_its_order(agree, sql):
+    for reader in (
+        "SELECT (SELECT id FROM w LIMIT 1), (SELECT count(*) FROM w)",
+        "SELECT string_agg(id::text, ','), (SELECT count(*) FROM w) FROM w",
+        "SELECT id FROM w WHERE id > (SELECT min(id) FROM w)",
+    ):
+        agree(f"WITH w AS {sql} {reader}")
+
+
+SHUFFLED = "(SELECT g FROM many ORDER BY md5(g::text) LIMIT 99999)"
+
+
+@cases(
+    correlated=f"SELECT (SELECT id FROM {SORTED} WHERE z.a = u.a LIMIT 1) FROM u ORDER BY id",
+    lateral=f"""SELECT y.id FROM u, LATERAL (SELECT id FROM {SORTED} WHERE z.id > u.id LIMIT 1) y
+        ORDER BY 1""",
+    item=f"SELECT (SELECT z.id + u.id FROM {SORTED} LIMIT 1) FROM u ORDER BY id",
+    drawn=f"SELECT id FROM {SORTED} WHERE random() < 2 LIMIT 2",
+    result=f"SELECT id FROM {SORTED} WHERE random() < 2",
+    argument=f"SELECT array_agg(id + floor(random())::int) FROM {SORTED}",
+    shared=f"""CREATE TABLE many AS SELECT g FROM generate_series(1, 300000) g;
+        SELECT (SELECT g FROM {SHUFFLED} x LIMIT 1 OFFSET 77777),
+        (SELECT count(*) FROM {SHUFFLED} y)""",
+)
+def test_q127_a_sorted_subquery_keeps_its_order_past_any_condition(agree, sql):
+    agree(sql)
+
+
+def test_q127_a_window_numbers_a_long_series_in_its_order(agree):
+    agree("""SELECT count(*) FROM (SELECT g, row_number() OVER () AS n, lag(g) OVER () AS before
+        FROM generate_series(1000000, 1, -1) g) z WHERE g + n <> 1000001 OR before <> g + 1""")
+
+
+def test_q127_a_reader_of_a_sorted_view_gets_its_order(tmp_path):
+    """Only for a superuser does a condition that can fail sink into the view."""
+    with Cluster(tmp_path, workers=2) as cluster:
+        with cluster.connect() as owner:
+            owner.execute("""CREATE TABLE t (id int, amount int);
+                INSERT INTO t VALUES (1, 30), (2, 0), (3, 50), (4, 20), (5, 40);
+                CREATE VIEW top AS SELECT * FROM t WHERE amount > 10 ORDER BY amount DESC;
+                CREATE USER boss SUPERUSER PASSWORD 'long secret';
+                CREATE USER ann PASSWORD 'long secret'; GRANT SELECT ON top TO ann""")
+        url = f"postgresql://ann@{cluster.addresses['sql']}/pivotwell"
+        with psycopg.connect(url, password="long secret") as ann:
+            sql = "SELECT id FROM top WHERE 100 / amount > 0"
+            assert ann.execute(sql).fetchall() == [(3,), (5,), (1,), (4,)]
+            assert ann.execute(f"{sql} LIMIT 2").fetchall() == [(3,), (5,)]

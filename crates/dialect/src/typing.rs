@@ -54,7 +54,7 @@ use crate::functions::{
 use crate::local_time::{is_instant, read_instants};
 use crate::simplify::Simplifier;
 use crate::subquery::{is_outer, is_subquery, may_be_lateral};
-use crate::with::may_be_correlated;
+use crate::with::{computed_once, may_be_correlated};
 
 pub fn resolve(plan: LogicalPlan, simplifier: &Simplifier) -> Result<LogicalPlan> {
     let (keeps_zeros, keeps_varchar) = (zeros::can_show(&plan), text::has_characters(&plan));
@@ -213,7 +213,7 @@ impl<'a> Typing<'a> {
             LogicalPlan::TableScan(_) => self.exprs(plan).and_then(as_read),
             LogicalPlan::Union(node) => sets::union_all(node, self.keeps_zeros),
             LogicalPlan::Distinct(Distinct::All(input)) => sets::distinct(take(input)),
-            LogicalPlan::Limit(node) => map_inputs(self.limit(node)?, order::keep),
+            LogicalPlan::Limit(node) => map_inputs(self.limit(node)?, order::keep_for_limit),
             LogicalPlan::Sort(_) => return order::break_ties(keys::plan(self.exprs(plan)?)?),
             LogicalPlan::Values(node) => sets::values(node, self.keeps_zeros, |value| {
                 self.expr(value, &Arc::new(DFSchema::empty()))
@@ -225,6 +225,9 @@ impl<'a> Typing<'a> {
                 let typed = keys::plan(self.exprs(order::imply(plan)?)?)?;
                 let has_grown = typed.schema().fields().len() > own.len();
                 return if has_grown { project(typed, own) } else { Ok(typed) };
+            }
+            _ if computed_once(&plan).is_some() => {
+                return order::keep_past_mark(self.exprs(plan)?);
             }
             LogicalPlan::Unnest(_) => self.exprs(plan).and_then(text::unnested),
             _ => self.exprs(plan),

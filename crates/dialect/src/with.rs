@@ -154,17 +154,8 @@ pub fn repeatable(plan: LogicalPlan, name: &str) -> Result<LogicalPlan> {
 
 /// `AS MATERIALIZED`. Nothing of its readers' is moved into it, so they meet only the rows that it yields.
 pub fn materialized(plan: LogicalPlan, name: &str) -> Result<LogicalPlan> {
-    fn is_sorted(plan: &LogicalPlan) -> bool {
-        match plan {
-            LogicalPlan::Projection(select) => {
-                select.expr.iter().all(|it| it.try_as_col().is_some()) && is_sorted(&select.input)
-            }
-            other => matches!(other, LogicalPlan::Sort(_)),
-        }
-    }
     match plan {
-        // Its order would not outlast the mark, and nothing is moved past a limit either.
-        _ if is_sorted(&plan) => map_inputs(plan, |input| materialized(input, name)),
+        // Nothing is moved past a limit either.
         LogicalPlan::Limit(_) => Ok(plan),
         _ if changes_each_round(&plan) => Ok(plan),
         _ => marked(plan, &format!("{name}_whole")),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{Column, DFSchema, RecursionUnnestOption, Result};
+use datafusion::common::{Column, DFSchema, RecursionUnnestOption, Result, TableReference};
 use datafusion::datasource::source_as_provider;
 use datafusion::functions_nested::expr_fn::{array_length, gen_series};
 use datafusion::functions_table::generate_series::{GenerateSeriesTable, GenericSeriesState};
@@ -32,7 +32,10 @@ pub fn imply(node: LogicalPlan) -> Result<LogicalPlan> {
     if !node.expressions().into_iter().any(|call| open_order(&mut call.unalias()).is_some()) {
         return Ok(node);
     }
-    let (input, keys) = with_keys(node.inputs()[0].clone(), Search::below(&node))?;
+    // A window's sort can spill. An aggregate would hold each value with its key.
+    let search =
+        Search { keys_series: matches!(node, LogicalPlan::Window(_)), ..Search::below(&node) };
+    let (input, keys) = with_keys(node.inputs()[0].clone(), search)?;
     if keys.is_empty() {
         return Ok(node);
     }
@@ -42,23 +45,56 @@ pub fn imply(node: LogicalPlan) -> Result<LogicalPlan> {
     })
 }
 
-/// Sorts the typed rows that a limit or the client reads, if they would lose their order on the way.
+/// Sorts the typed rows that the client reads, if they would lose their order on the way.
 pub fn keep(rows: LogicalPlan) -> Result<LogicalPlan> {
+    keep_for(rows, Reader::Client)
+}
+
+/// The same for the rows that a limit reads.
+pub fn keep_for_limit(rows: LogicalPlan) -> Result<LogicalPlan> {
+    keep_for(rows, Reader::Limit)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reader {
+    Client,
+    Limit,
+}
+
+fn keep_for(rows: LogicalPlan, reader: Reader) -> Result<LogicalPlan> {
     let search = Search::below(&rows);
-    if !loses_order(&rows, false, search) {
-        return Ok(rows);
-    }
-    match with_keys(rows.clone(), search)? {
-        (_, keys) if keys.is_empty() => Ok(rows),
-        (input, expr) => {
-            let sorted = LogicalPlan::Sort(Sort { expr, input: input.into(), fetch: None });
-            project(sorted, columns(rows.schema()))
-        }
+    match loses_order(&rows, false, reader, search) {
+        true => sorted_again(rows, search),
+        false => Ok(rows),
     }
 }
 
+/// A typed query that is computed once is stored in no order. So it yields its keys too, alike in each
+/// copy, and each reader has a sort of its own. That is dropped unless the reader needs it.
+pub fn keep_past_mark(copy: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::SubqueryAlias(alias) = &copy else { return Ok(copy) };
+    let (input, keys) = with_keys(take(alias.input.clone()), Search::below(&copy))?;
+    let (marked, keys) = aliased(input, keys, alias.alias.clone())?;
+    sorted_by(keys, marked, copy)
+}
+
+fn sorted_again(rows: LogicalPlan, search: Search) -> Result<LogicalPlan> {
+    let (input, keys) = with_keys(rows.clone(), search)?;
+    sorted_by(keys, input, rows)
+}
+
+/// The `rows`, in the order of keys that `input` has beside their columns.
+fn sorted_by(expr: Vec<SortExpr>, input: LogicalPlan, rows: LogicalPlan) -> Result<LogicalPlan> {
+    if expr.is_empty() {
+        return Ok(rows);
+    }
+    let sorted = LogicalPlan::Sort(Sort { expr, input: input.into(), fetch: None });
+    project(sorted, columns(rows.schema()))
+}
+
+/// A sort is carried out only if nothing but projections lies between it and its reader.
 #[recursive::recursive]
-fn loses_order(plan: &LogicalPlan, is_moved: bool, search: Search) -> bool {
+fn loses_order(plan: &LogicalPlan, is_moved: bool, reader: Reader, search: Search) -> bool {
     let has_own_order = |part: &Expr| {
         matches!(part, Expr::WindowFunction(call)
             if !call.params.order_by.is_empty() || !call.params.partition_by.is_empty())
@@ -66,14 +102,15 @@ fn loses_order(plan: &LogicalPlan, is_moved: bool, search: Search) -> bool {
     let moves = match plan {
         LogicalPlan::Sort(_) => return is_moved,
         LogicalPlan::Window(_) if mentions(plan, has_own_order) => return false,
-        LogicalPlan::Window(_) | LogicalPlan::Unnest(_) => true,
-        LogicalPlan::Projection(_)
-        | LogicalPlan::Filter(_)
-        | LogicalPlan::Limit(_)
-        | LogicalPlan::SubqueryAlias(_) => mentions(plan, is_subquery),
+        LogicalPlan::Window(_) | LogicalPlan::Unnest(_) | LogicalPlan::Filter(_) => true,
+        // Equal limits are computed once. The one that yields the result can have no equal.
+        LogicalPlan::Limit(_) => reader == Reader::Limit,
+        // Either becomes a join.
+        LogicalPlan::Projection(_) => mentions(plan, |it| is_subquery(it) || is_outer(it)),
+        LogicalPlan::SubqueryAlias(_) => false,
         _ => return search.numbers_rows,
     };
-    loses_order(plan.inputs()[0], is_moved || moves, search)
+    loses_order(plan.inputs()[0], is_moved || moves, reader, search)
 }
 
 /// The items of an array stay in their order where a typed sort has ties.
@@ -122,7 +159,7 @@ fn open_order(call: &mut Expr) -> Option<&mut Vec<SortExpr>> {
     let order = match call {
         Expr::AggregateFunction(call) => {
             let is_of_row = |it: &Expr| it.any_column_refs() || contains(it, is_subquery);
-            let reads_rows = call.params.args.iter().any(|it| is_of_row(it) && !it.is_volatile());
+            let reads_rows = call.params.args.iter().any(is_of_row);
             let name = call.func.name();
             let sees_order = (collects(name) || picks(name)) && reads_rows && !call.params.distinct;
             sees_order.then_some(&mut call.params.order_by)
@@ -145,11 +182,11 @@ fn open_order(call: &mut Expr) -> Option<&mut Vec<SortExpr>> {
 
 #[derive(Clone, Copy)]
 struct Search {
-    /// If not, the keys are only the leading ones that the plan shows already.
-    may_grow: bool,
-    /// Whether an array, a series and `VALUES` need keys too. By themselves they come in order, but
-    /// in a correlated subquery they are joined to the outer rows.
+    /// Whether an array, a series and `VALUES` need keys too. By themselves they come in order if they
+    /// fit one slice, but in a correlated subquery they are joined to the outer rows.
     numbers_rows: bool,
+    /// Whether any series needs its key, since it may be cut into slices.
+    keys_series: bool,
 }
 
 impl Search {
@@ -157,27 +194,25 @@ impl Search {
         use TreeNodeRecursion::{Continue, Stop};
         let search = plan
             .apply_with_subqueries(|it| Ok(if mentions(it, is_outer) { Stop } else { Continue }));
-        Self { may_grow: true, numbers_rows: matches!(search, Ok(Stop)) }
+        Self { numbers_rows: matches!(search, Ok(Stop)), keys_series: false }
     }
 }
 
 /// The plan, and the columns that its rows are sorted by.
 #[recursive::recursive]
-fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<SortExpr>)> {
-    // The copies of such a query must stay equal.
-    search.may_grow &= computed_once(&plan).is_none();
-    let (may_grow, numbers_rows) = (search.may_grow, search.may_grow && search.numbers_rows);
+fn with_keys(plan: LogicalPlan, search: Search) -> Result<(LogicalPlan, Vec<SortExpr>)> {
+    let Search { numbers_rows, keys_series } = search;
     match plan {
+        // Its copies must stay equal. If it had an order, there would be a sort above it.
+        _ if computed_once(&plan).is_some() => Ok((plan, vec![])),
         LogicalPlan::Sort(mut sort) => {
             let (mut added, input) = (vec![], sort.input.schema().clone());
-            for key in sort.expr.iter_mut().filter(|it| may_grow && it.expr.try_as_col().is_none())
-            {
+            for key in sort.expr.iter_mut().filter(|it| it.expr.try_as_col().is_none()) {
                 let name = key_name(&input, added.len());
                 added.push(named(std::mem::replace(&mut key.expr, name.clone().into()), &name));
             }
             sort.input = Arc::new(extend(take(sort.input), added)?);
-            let keys = sort.expr.iter().take_while(|it| it.expr.try_as_col().is_some());
-            let keys = keys.cloned().collect();
+            let keys = sort.expr.clone();
             Ok((LogicalPlan::Sort(sort), keys))
         }
         LogicalPlan::Filter(_) | LogicalPlan::Limit(_) | LogicalPlan::Window(_) => {
@@ -191,16 +226,12 @@ fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<
         }
         LogicalPlan::SubqueryAlias(alias) => {
             let (input, keys) = with_keys(take(alias.input), search)?;
-            let own = columns(input.schema());
-            let plan =
-                LogicalPlan::SubqueryAlias(SubqueryAlias::try_new(input.into(), alias.alias)?);
-            let keys = shown(keys, &own, &plan);
-            Ok((plan, keys))
+            aliased(input, keys, alias.alias)
         }
         LogicalPlan::Projection(mut select) => {
             let (input, keys) = with_keys(take(select.input), search)?;
             let mut values: Vec<_> = select.expr.iter().cloned().map(Expr::unalias).collect();
-            for key in keys.iter().filter(|_| may_grow) {
+            for key in &keys {
                 if !values.contains(&key.expr) {
                     select
                         .expr
@@ -212,7 +243,7 @@ fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<
             let keys = shown(keys, &values, &plan);
             Ok((plan, keys))
         }
-        LogicalPlan::Unnest(ref items) if may_grow => {
+        LogicalPlan::Unnest(ref items) => {
             let (input, keys) = with_keys(take(items.input.clone()), search)?;
             if keys.is_empty() && !(numbers_rows && has_one_row(&input)) {
                 return Ok((plan, vec![]));
@@ -231,11 +262,25 @@ fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<
         {
             Ok(by_last_column(with_branch_numbers(node)?, true))
         }
-        LogicalPlan::TableScan(ref scan) if numbers_rows && let Some(step) = step_of(scan) => {
+        LogicalPlan::TableScan(ref scan)
+            if (numbers_rows || keys_series)
+                && let Some(step) = step_of(scan) =>
+        {
             Ok(by_last_column(plan, step > 0))
         }
         other => Ok((other, vec![])),
     }
+}
+
+fn aliased(
+    input: LogicalPlan,
+    keys: Vec<SortExpr>,
+    alias: TableReference,
+) -> Result<(LogicalPlan, Vec<SortExpr>)> {
+    let own = columns(input.schema());
+    let plan = LogicalPlan::SubqueryAlias(SubqueryAlias::try_new(input.into(), alias)?);
+    let keys = shown(keys, &own, &plan);
+    Ok((plan, keys))
 }
 
 fn by_last_column(plan: LogicalPlan, ascends: bool) -> (LogicalPlan, Vec<SortExpr>) {
