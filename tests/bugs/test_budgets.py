@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import wait_until
-from tests.bugs import known_issue
+from harness.postgres import Postgres
 from tests.bugs.test_operators import outcome, started
 
 ROWS = "SELECT i AS id, i % 997 AS k, md5(i::text) AS pad FROM {} g(i)"
@@ -144,7 +144,6 @@ def test_c36_a_few_large_values_among_many_small(small, roomy, sql, every, times
     assert_same(small, roomy, sql.format(RARE.format(every=every, times=times)))
 
 
-@known_issue("bytes_spilled in system.queries leaves out what a scan of wide rows puts on disk")
 def test_c37_a_staged_scan_counts_what_it_spills(tmp_path):
     texts, location = pa.array([f"{n:060}" for n in range(30_000)]), tmp_path / "wide.parquet"
     columns = {f"c{at}": texts for at in range(60)}

@@ -116,9 +116,14 @@ impl Disk {
         most.saturating_sub(usage.kept).min(self.limit.0.saturating_sub(usage.total))
     }
 
-    /// Makes the query's spill files, in `folder`.
-    pub fn spills(self: &Arc<Self>, query: QueryId, folder: &Path) -> Arc<dyn TempFileFactory> {
-        Arc::new(Spills { disk: self.clone(), query, folder: folder.to_owned() })
+    /// Makes the query's spill files, in `folder`. All bytes that go into them are added to `written`.
+    pub fn spills(
+        self: &Arc<Self>,
+        query: QueryId,
+        folder: &Path,
+        written: Arc<AtomicU64>,
+    ) -> Arc<dyn TempFileFactory> {
+        Arc::new(Spills { disk: self.clone(), query, folder: folder.to_owned(), written })
     }
 
     /// Fails if the query has to make room for others.
@@ -286,18 +291,21 @@ struct Spills {
     disk: Arc<Disk>,
     query: QueryId,
     folder: PathBuf,
+    written: Arc<AtomicU64>,
 }
 
 /// It is open only while it is read or written, and deleted when it is dropped.
 struct Spill {
     path: TempPath,
     claim: Arc<Claim>,
+    written: Arc<AtomicU64>,
     checksums: Arc<Mutex<Checksums>>,
 }
 
 struct Appender {
     file: File,
     claim: Arc<Claim>,
+    written: Arc<AtomicU64>,
     checksums: Arc<Mutex<Checksums>>,
 }
 
@@ -306,7 +314,8 @@ impl TempFileFactory for Spills {
         let file = tempfile::Builder::new().prefix("spill-").tempfile_in(&self.folder);
         let path = file.map_err(|cause| unwritable(&cause))?.into_temp_path();
         let checksums = Arc::new(Mutex::new(Checksums::new(READ_BYTES)));
-        Ok(Arc::new(Spill { path, claim: Arc::new(self.disk.claim(self.query)), checksums }))
+        let claim = Arc::new(self.disk.claim(self.query));
+        Ok(Arc::new(Spill { path, claim, written: self.written.clone(), checksums }))
     }
 }
 
@@ -336,6 +345,7 @@ impl SpillFile for Spill {
         Ok(Box::new(Appender {
             file,
             claim: self.claim.clone(),
+            written: self.written.clone(),
             checksums: self.checksums.clone(),
         }))
     }
@@ -346,6 +356,7 @@ impl Write for Appender {
         self.claim.grow(bytes.len()).map_err(io::Error::other)?;
         self.file.write_all(bytes).map_err(|cause| io::Error::other(unwritable(&cause)))?;
         self.checksums.lock().append(bytes);
+        self.written.fetch_add(bytes.len() as u64, Relaxed);
         Ok(bytes.len())
     }
 
@@ -435,8 +446,11 @@ mod tests {
         let content: Vec<u8> = (0..LENGTH).map(|at| (at % 251) as u8).collect();
         for damage in damages {
             let (disk, dir) = (Disk::new(Bytes(10 * LENGTH)), tempfile::tempdir().unwrap());
-            let files =
-                DiskManager::builder().with_temp_file_factory(disk.spills(QueryId(1), dir.path()));
+            let files = DiskManager::builder().with_temp_file_factory(disk.spills(
+                QueryId(1),
+                dir.path(),
+                Arc::default(),
+            ));
             let files = Arc::new(files.build().unwrap());
             let streamed = files.create_tmp_file("a test").unwrap();
             let mut writer = streamed.open_writer().unwrap();
@@ -459,7 +473,8 @@ mod tests {
     #[test]
     fn a_spill_file_is_claimed_as_it_grows_and_goes_when_dropped() {
         let (disk, dir) = (Disk::new(Bytes(1000)), tempfile::tempdir().unwrap());
-        let file = disk.spills(QueryId(1), dir.path()).create_temp_file("a test").unwrap();
+        let file =
+            disk.spills(QueryId(1), dir.path(), Arc::default()).create_temp_file("a test").unwrap();
         let mut writer = file.open_writer().unwrap();
         writer.write_all(&[0; 800]).unwrap();
         let refused = find(&writer.write_all(&[0; 800]).unwrap_err().into());

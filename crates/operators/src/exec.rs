@@ -13,7 +13,6 @@ use datafusion::common::{Result, internal_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
-use datafusion::physical_plan::metrics::MetricsSet;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, Partitioning,
@@ -38,10 +37,6 @@ pub trait Exec: fmt::Display + Send + Sync + Sized + 'static {
     /// What DataFusion's operators above may assume of the rows' order. By default, nothing.
     fn order(&self) -> EquivalenceProperties {
         EquivalenceProperties::new(self.schema())
-    }
-
-    fn metrics(&self) -> Option<MetricsSet> {
-        None
     }
 
     fn into_plan(self) -> Plan {
@@ -91,10 +86,6 @@ impl<E: Exec> ExecutionPlan for Node<E> {
             return internal_err!("{} and its inputs must have one partition", self.exec);
         }
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), self.exec.run(context)?)))
-    }
-
-    fn metrics(&self) -> Option<MetricsSet> {
-        self.exec.metrics()
     }
 }
 

@@ -315,7 +315,8 @@ impl Attempt {
         let loan = self.cancelled.run_until_cancelled(lending).await;
         let loan = loan.unwrap_or(Err(Failure::Cancelled)).map_err(raise)?;
         let plan = compile(&self.task, &supply.surroundings, &loan.broadcasts, &self.progress)?;
-        let context = node.context(self.task.query, pool, batch_rows)?;
+        let context =
+            node.context(self.task.query, pool, batch_rows, self.progress.spilled.clone())?;
         node.engine.run(&self.task, plan, context, &self.cancelled).await
     }
 

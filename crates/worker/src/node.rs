@@ -4,7 +4,7 @@
 //! talks to coordinators, `network` moves outputs, and `compute` has one thread for each slot.
 
 use std::path::PathBuf;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool};
@@ -138,9 +138,10 @@ impl Node {
         query: QueryId,
         pool: Arc<dyn MemoryPool>,
         batch_rows: usize,
+        spilled: Arc<AtomicU64>,
     ) -> datafusion::common::Result<Arc<TaskContext>> {
         let files = DiskManager::builder()
-            .with_temp_file_factory(self.disk.spills(query, &self.spills))
+            .with_temp_file_factory(self.disk.spills(query, &self.spills, spilled))
             .with_max_spill_merge_fan_in(self.governor.budget.merge_fan_in());
         let mut runtime = RuntimeEnv::clone(self.state.runtime_env());
         (runtime.memory_pool, runtime.disk_manager) = (pool, Arc::new(files.build()?));

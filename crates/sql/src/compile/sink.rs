@@ -28,7 +28,8 @@ pub struct Progress {
     /// The bytes read for the broadcast tables and filters that this attempt began to build.
     pub broadcast: Arc<AtomicU64>,
     written: AtomicU64,
-    spilled: AtomicU64,
+    /// The bytes written to spill files, by whatever operator.
+    pub spilled: Arc<AtomicU64>,
     joins: Mutex<Vec<Arc<JoinCounters>>>,
 }
 
@@ -39,7 +40,8 @@ impl Progress {
 
     /// For an attempt that starts again from its beginning.
     pub fn restart(&self) {
-        for count in [&*self.scanned, &*self.source, &*self.shuffled, &self.written] {
+        for count in [&*self.scanned, &*self.source, &*self.shuffled, &self.written, &*self.spilled]
+        {
             count.store(0, Relaxed);
         }
         self.joins.lock().clear();
@@ -47,7 +49,6 @@ impl Progress {
 
     pub fn counts(&self) -> Counts {
         let joins: Vec<_> = self.joins.lock().iter().map(|join| join.counts()).collect();
-        let spilled_by_joins = joins.iter().map(|join| join.spilled).sum();
         Counts {
             busy: Default::default(),
             scanned: Rows(self.scanned.load(Relaxed)),
@@ -56,7 +57,7 @@ impl Progress {
             written: Rows(self.written.load(Relaxed)),
             shuffled: Bytes(self.shuffled.load(Relaxed)),
             broadcast: Bytes(self.broadcast.load(Relaxed)),
-            spilled: Bytes(self.spilled.load(Relaxed)) + spilled_by_joins,
+            spilled: Bytes(self.spilled.load(Relaxed)),
         }
     }
 }
@@ -150,17 +151,10 @@ impl SinkExec {
             [&self.rows].into_iter().chain(marks).map(finish).collect::<Result<_>>()?;
         let inline_result =
             self.is_result.then(|| store.inline_result(*query, *attempt, &outputs[0])).flatten();
-        self.progress.spilled.store(spilled_bytes(&self.input) as u64, Relaxed);
         let counts = self.progress.counts();
         *self.finished.lock() = Some(Finished { counts, outputs, inline_result });
         Ok(())
     }
-}
-
-/// What DataFusion's own operators have spilled.
-fn spilled_bytes(plan: &Plan) -> usize {
-    let own = plan.metrics().and_then(|metrics| metrics.spilled_bytes()).unwrap_or(0);
-    own + plan.children().into_iter().map(spilled_bytes).sum::<usize>()
 }
 
 impl Exec for SinkExec {

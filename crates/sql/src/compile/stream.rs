@@ -8,7 +8,6 @@ use datafusion::common::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::EquivalenceProperties;
 use datafusion::physical_plan::ExecutionPlanProperties;
-use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricsSet};
 use pivotwell_operators::exec::{Batches, Exec, Plan};
 
 type Transform = dyn Fn(SendableRecordBatchStream, Arc<TaskContext>) -> Batches + Send + Sync;
@@ -18,7 +17,6 @@ pub(super) struct StreamExec {
     input: Plan,
     transform: Box<Transform>,
     order: EquivalenceProperties,
-    metrics: ExecutionPlanMetricsSet,
 }
 
 impl StreamExec {
@@ -31,8 +29,8 @@ impl StreamExec {
         + Sync
         + 'static,
     ) -> Self {
-        let (order, metrics) = (input.equivalence_properties().clone(), Default::default());
-        Self { name, input, transform: Box::new(transform), order, metrics }
+        let order = input.equivalence_properties().clone();
+        Self { name, input, transform: Box::new(transform), order }
     }
 
     pub fn with_schema(self, schema: SchemaRef) -> Self {
@@ -41,10 +39,6 @@ impl StreamExec {
 
     pub fn with_order(self, order: EquivalenceProperties) -> Self {
         Self { order, ..self }
-    }
-
-    pub fn with_metrics(self, metrics: ExecutionPlanMetricsSet) -> Self {
-        Self { metrics, ..self }
     }
 }
 
@@ -63,10 +57,6 @@ impl Exec for StreamExec {
 
     fn order(&self) -> EquivalenceProperties {
         self.order.clone()
-    }
-
-    fn metrics(&self) -> Option<MetricsSet> {
-        Some(self.metrics.clone_inner())
     }
 }
 

@@ -13,7 +13,6 @@ use arrow::compute::{SortColumn, concat_batches, lexsort_to_indices, take_record
 use datafusion::common::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, LexOrdering};
-use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use itertools::Itertools;
 use pivotwell_dialect::size;
@@ -33,21 +32,18 @@ const PIECES_IN_BATCH: usize = 16;
 
 pub(super) fn sorted(order: LexOrdering, input: Plan) -> Plan {
     let known = EquivalenceProperties::new_with_orderings(input.schema(), [order.clone()]);
-    let metrics = ExecutionPlanMetricsSet::new();
-    let spills = SpillMetrics::new(&metrics, 0);
     let exec = StreamExec::new("WideSortExec", input, move |input, context| {
-        sort(order.clone(), input, context, spills.clone()).try_flatten_stream().boxed()
+        sort(order.clone(), input, context).try_flatten_stream().boxed()
     });
-    guard::watch(exec.with_order(known).with_metrics(metrics).into_plan())
+    guard::watch(exec.with_order(known).into_plan())
 }
 
 async fn sort(
     order: LexOrdering,
     mut input: SendableRecordBatchStream,
     context: Arc<TaskContext>,
-    spills: SpillMetrics,
 ) -> Result<Batches> {
-    let empty = Run { tape: Tape::new(input.schema(), &context, spills), heaviest: 0 };
+    let empty = Run { tape: Tape::new(input.schema(), &context), heaviest: 0 };
     let (mut runs, mut held, mut bytes) = (VecDeque::new(), Vec::new(), 0);
     loop {
         let batch = input.try_next().await?;

@@ -25,7 +25,6 @@ use datafusion::logical_expr::{
     Expr, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast,
 };
 use datafusion::physical_expr::{LexOrdering, PhysicalExpr, PhysicalSortExpr};
-use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
 use datafusion::physical_plan::windows::BoundedWindowAggExec;
 use datafusion::physical_plan::{InputOrderMode, WindowExpr};
 use datafusion::physical_planner::is_window_frame_bound_valid;
@@ -116,8 +115,8 @@ fn with_results(calls: &[Call], input: &Plan) -> Result<SchemaRef> {
 }
 
 fn by_partition(calls: Arc<[Call]>, input: Plan) -> Result<Plan> {
-    let (schema, metrics) = (with_results(&calls, &input)?, ExecutionPlanMetricsSet::new());
-    let (output, spills) = (schema.clone(), SpillMetrics::new(&metrics, 0));
+    let schema = with_results(&calls, &input)?;
+    let output = schema.clone();
     let exec = StreamExec::new("WindowExec", input, move |input, context| {
         let consumer = MemoryConsumer::new("a window's partition").with_can_spill(true);
         let partitions = Partitions {
@@ -128,14 +127,13 @@ fn by_partition(calls: Arc<[Call]>, input: Plan) -> Result<Plan> {
             rest: None,
             open: Open::Memory(Vec::new()),
             reservation: consumer.register(context.memory_pool()),
-            spills: spills.clone(),
             context,
         };
         let next =
             |mut own: Partitions| async { Result::<_>::Ok(own.next().await?.map(|it| (it, own))) };
         stream::try_unfold(partitions, next).try_flatten().boxed()
     });
-    Ok(exec.with_schema(schema).with_metrics(metrics).into_plan())
+    Ok(exec.with_schema(schema).into_plan())
 }
 
 #[derive(Clone)]
@@ -306,7 +304,6 @@ struct Partitions {
     rest: Option<(RecordBatch, Vec<usize>)>,
     open: Open,
     reservation: MemoryReservation,
-    spills: SpillMetrics,
     context: Arc<TaskContext>,
 }
 
@@ -349,7 +346,7 @@ impl Partitions {
             Open::Disk(tape) => tape.push(batch)?,
             Open::Memory(held) if self.reservation.try_grow(cost).is_ok() => held.push(batch),
             Open::Memory(held) => {
-                let mut tape = Tape::new(batch.schema(), &self.context, self.spills.clone());
+                let mut tape = Tape::new(batch.schema(), &self.context);
                 held.drain(..).chain([batch]).try_for_each(|batch| tape.push(batch))?;
                 self.reservation.free();
                 self.open = Open::Disk(tape);

@@ -31,7 +31,6 @@ use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_plan::ExecutionPlan;
-use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::{Itertools, repeat_n};
@@ -58,12 +57,10 @@ pub(super) fn merge(
     output: SchemaRef,
 ) -> Result<Plan> {
     let shape = Arc::new(Shape::new(&input.schema(), keys, calls, output.clone())?);
-    let metrics = ExecutionPlanMetricsSet::new();
-    let spills = SpillMetrics::new(&metrics, 0);
     let exec = StreamExec::new("SortedMergeExec", input, move |input, context| {
-        shape.clone().run(input, context, spills.clone()).try_flatten_stream().boxed()
+        shape.clone().run(input, context).try_flatten_stream().boxed()
     });
-    Ok(exec.with_schema(output).with_metrics(metrics).into_plan())
+    Ok(exec.with_schema(output).into_plan())
 }
 
 struct Shape {
@@ -116,10 +113,9 @@ impl Shape {
         self: Arc<Self>,
         mut input: SendableRecordBatchStream,
         context: Arc<TaskContext>,
-        spills: SpillMetrics,
     ) -> Result<Batches> {
         // The sort counts its batches in rows, so the widest must be known before it starts.
-        let mut tape = Tape::new(self.parts.clone(), &context, spills);
+        let mut tape = Tape::new(self.parts.clone(), &context);
         let (mut widest, mut pace) = (0, Pace::new());
         while let Some(states) = input.try_next().await? {
             self.take_apart(&states, |parts| {

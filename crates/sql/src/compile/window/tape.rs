@@ -9,7 +9,7 @@ use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::spill_file::SpillFile;
 use datafusion::physical_plan::SpillManager;
-use datafusion::physical_plan::metrics::SpillMetrics;
+use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
 use futures::{StreamExt, TryStreamExt, stream};
 use pivotwell_operators::exchange::compact_bytes;
 use pivotwell_operators::exec::Batches;
@@ -26,7 +26,6 @@ pub(in crate::compile) struct Tape {
     pub rows: usize,
     pub context: Arc<TaskContext>,
     manager: SpillManager,
-    spills: SpillMetrics,
     segments: Vec<Arc<dyn SpillFile>>,
     unwritten: Vec<RecordBatch>,
     unwritten_bytes: usize,
@@ -34,16 +33,17 @@ pub(in crate::compile) struct Tape {
 }
 
 impl Tape {
-    pub fn new(schema: SchemaRef, context: &Arc<TaskContext>, spills: SpillMetrics) -> Self {
-        let manager = SpillManager::new(context.runtime_env(), spills.clone(), schema);
+    pub fn new(schema: SchemaRef, context: &Arc<TaskContext>) -> Self {
+        let unread = SpillMetrics::new(&ExecutionPlanMetricsSet::new(), 0);
+        let manager = SpillManager::new(context.runtime_env(), unread, schema);
         let (rows, segments, unwritten, unwritten_bytes, backwards) = Default::default();
         let context = context.clone();
-        Self { rows, context, manager, spills, segments, unwritten, unwritten_bytes, backwards }
+        Self { rows, context, manager, segments, unwritten, unwritten_bytes, backwards }
     }
 
     /// An empty tape for other columns.
     pub fn sibling(&self, schema: SchemaRef) -> Self {
-        Self::new(schema, &self.context, self.spills.clone())
+        Self::new(schema, &self.context)
     }
 
     pub fn schema(&self) -> &SchemaRef {
