@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 
+import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -103,6 +104,42 @@ def test_c27_a_group_need_not_fit_for_a_percentile_or_distinct(small, roomy, cal
 def test_c27_nor_under_grouping_sets(small, roomy):
     sql = f"SELECT half, count(DISTINCT n), median(i) FROM {SKEWED} GROUP BY ROLLUP (half)"
     assert_same(small, roomy, f"{sql} ORDER BY half")
+
+
+@pytest.fixture(scope="module")
+def referee():
+    with (
+        contextlib.closing(Postgres(timezone="UTC")) as postgres,
+        psycopg.connect(postgres.url, autocommit=True) as connection,
+    ):
+        yield connection
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "n % 5000",
+        "md5((n % 70000)::text)",
+        "(n % 9000)::text::char(6)",
+        "CASE WHEN n % 11 = 0 THEN 'NaN' ELSE n / 7::float8 END",
+        "round(n % 4000 / 8.0, 3)",
+        "n % 3000 * interval '7 hours'",
+        "ARRAY[n % 50, nullif(n % 70, 3)]",
+    ],
+    ids=["integer", "text", "character", "float", "numeric", "interval", "array"],
+)
+@pytest.mark.parametrize("groups", ["", "GROUP BY ROLLUP (half)"], ids=["whole", "rollup"])
+def test_a23_a_group_need_not_fit_for_its_mode_or_a_discrete_percentile(
+    small, referee, value, groups
+):
+    calls = f"""mode() WITHIN GROUP (ORDER BY {value})::text,
+        mode() WITHIN GROUP (ORDER BY {value} DESC)::text,
+        percentile_disc(0.37) WITHIN GROUP (ORDER BY {value} DESC)::text,
+        (percentile_disc(1) WITHIN GROUP (ORDER BY {value}) FILTER (WHERE i < 0))::text"""
+    rows = SKEWED.replace("i * 7919", "i::bigint * 7919").replace("1500000", "900000")
+    having = f"HAVING percentile_disc(0) WITHIN GROUP (ORDER BY {value}) IS NOT NULL"
+    sql = f"SELECT {calls}, sum(i) FROM {rows} {groups} {having} ORDER BY 5"
+    assert outcome(small, sql) == referee.execute(sql).fetchall()
 
 
 def test_c33_text_that_compresses_well_is_written_in_little_memory(small):

@@ -328,8 +328,17 @@ def test_a12_a_final_aggregate_spills_on_the_smallest_worker(tmp_path):
 
 
 @pytest.mark.long
-@known_issue("mode or array_agg fails with 53200 if one group's values outgrow a worker's row")
-@pytest.mark.parametrize("call", ["mode() WITHIN GROUP (ORDER BY v)", "array_agg(s)"])
+@pytest.mark.parametrize(
+    "call",
+    [
+        "mode() WITHIN GROUP (ORDER BY v)",
+        "percentile_disc(0.5) WITHIN GROUP (ORDER BY s)",
+        pytest.param(
+            "array_agg(s)",
+            marks=known_issue("array_agg fails with 53200 if its result outgrows a worker's row"),
+        ),
+    ],
+)
 def test_a23_a_total_that_collects_its_rows_spills_beside_many_small_groups(tmp_path, call):
     lines = """
         SELECT i * 7919 % 600000 AS k, 'text value number ' || i * 613 % 200003 AS s, i % 1000 AS v

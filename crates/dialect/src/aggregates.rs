@@ -16,6 +16,7 @@ mod items;
 mod moments;
 mod numerics;
 mod percentile;
+mod picks;
 mod texts;
 
 use std::sync::{Arc, LazyLock};
@@ -42,6 +43,7 @@ pub use self::items::DISTINCT_ITEMS;
 use self::moments::{Moments, Statistic};
 use self::numerics::NumericSum;
 pub use self::numerics::SPREAD;
+pub use self::picks::PICK;
 use self::texts::Texts;
 use crate::functions::time::INTERVAL;
 use crate::functions::{
@@ -128,7 +130,12 @@ pub fn spread_named(name: &str) -> Option<Statistic> {
 }
 
 pub fn all() -> impl Iterator<Item = Arc<AggregateUDF>> {
-    DEFINITIONS.iter().copied().map(define).chain(percentile::all()).chain([DISTINCT_ITEMS.clone()])
+    DEFINITIONS
+        .iter()
+        .copied()
+        .map(define)
+        .chain(percentile::all())
+        .chain([DISTINCT_ITEMS.clone(), PICK.clone()])
 }
 
 /// Whether this is one of the aggregates that give the same bits in whatever order the rows come.

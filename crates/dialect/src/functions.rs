@@ -72,7 +72,8 @@ pub use self::numeric::{
     ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, REMAINDER, SUBTRACT, lost_float,
 };
 pub use self::order::{
-    KEYED, KEYED_CHARACTERS, OF_KEYED, ORDER_KEY, is_equal_by_key, is_ordered_by_key, is_padded,
+    KEYED, KEYED_CHARACTERS, OF_KEYED, ORDER_KEY, for_sorting, is_equal_by_key, is_ordered_by_key,
+    is_padded, key_of, keyed, of_keyed,
 };
 pub use self::padded::{
     IN_ROW, TO_CHARACTER, TO_VARYING, TRIM_ITEMS, WITH_SPACES, is_varying, only_marks_varchar,
@@ -83,7 +84,7 @@ pub use self::printing::{PRINT, is_printed, is_row, print};
 pub use self::regex::RESPELL_REGEX;
 pub use self::sorting::{
     INTERPOLATE, PERCENTILE_RANK, SORT_LIST, SORT_RECORDS, WITHOUT_REPEATS, check_fraction,
-    direction, directions,
+    direction, directions, discrete_rank,
 };
 pub use self::stock::{stock_roles, with_all_types};
 pub use self::strings::OVERLAY;

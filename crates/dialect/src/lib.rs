@@ -29,6 +29,7 @@ mod local_time;
 mod names;
 mod optimize;
 mod parse;
+mod picking;
 mod plan;
 mod pushdown;
 mod sampling;

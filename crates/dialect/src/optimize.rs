@@ -9,7 +9,7 @@ use crate::barrier::{conceal, hidden_view};
 use crate::limits::{check_plan, with_deep_stack};
 use crate::local_time::{times_of, zone_of};
 use crate::simplify::Simplifier;
-use crate::{collecting, grouping, guards, pushdown, subquery, to_error, typing};
+use crate::{collecting, grouping, guards, picking, pushdown, subquery, to_error, typing};
 
 /// Rewrites a plan whose parameters are bound, and pins `now()` in it.
 ///
@@ -56,6 +56,7 @@ fn run_passes(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
             .and_then(|plan| check_plan(&plan).map(|()| plan))
             .and_then(|plan| simplifier.plan(plan))
             .and_then(|plan| pushdown::push_down(plan, &simplifier))
+            .and_then(picking::pick_in_aggregates)
             .and_then(collecting::sort_afterwards)
             .and_then(grouping::improve)
             .and_then(guards::guard_filtered)

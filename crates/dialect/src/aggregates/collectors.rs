@@ -10,7 +10,9 @@ use datafusion::logical_expr::Accumulator;
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 
 use super::percentile::{self, Wanted};
-use super::{is_exact_aggregate, texts};
+use super::picks::{Picker, Picks};
+use super::{PICK, is_exact_aggregate, texts};
+use crate::functions::keyed;
 
 /// One such call. It has one column of states.
 #[derive(Clone)]
@@ -25,6 +27,8 @@ enum Kind {
     /// With the same call, less its `DISTINCT`.
     Distinct(Arc<AggregateFunctionExpr>),
     CountTexts,
+    /// With the type of its argument. It sorts the values behind their keys.
+    Pick(Picks, DataType),
 }
 
 impl Collector {
@@ -33,6 +37,10 @@ impl Collector {
         let (name, arguments) = (call.fun().name(), call.expressions());
         if name == "count_texts" {
             return Ok(Some(Self { kind: Kind::CountTexts, value_type: DataType::BinaryView }));
+        }
+        if name == PICK.name() {
+            let kind = Kind::Pick(Picks::of(&arguments)?, arguments[0].data_type(input)?);
+            return Ok(Some(Self { kind, value_type: DataType::BinaryView }));
         }
         if let Some(wanted) = percentile::wanted_by(call)? {
             return Ok(Some(Self {
@@ -63,6 +71,14 @@ impl Collector {
         }
     }
 
+    /// Some of those values, in the form in which they are sorted and folded.
+    pub fn sortable(&self, values: ArrayRef) -> Result<ArrayRef> {
+        match self.kind {
+            Kind::Pick(..) => keyed(std::slice::from_ref(&values), &values),
+            _ => Ok(values),
+        }
+    }
+
     /// The order in which a [`Fold`] must get them.
     pub fn order(&self) -> SortOptions {
         SortOptions::new(matches!(self.kind, Kind::Percentile(wanted) if wanted.descends), true)
@@ -74,6 +90,9 @@ impl Collector {
             Kind::Percentile(wanted) => State::Picks(wanted.position(count as usize), vec![]),
             Kind::Distinct(plain) => State::Plain(plain.create_accumulator()?),
             Kind::CountTexts => State::Count,
+            Kind::Pick(picks, of) => {
+                State::Picker(Picker::new(picks.clone(), count as usize, of.clone()))
+            }
         };
         Ok(Fold { state, seen: 0, last: None })
     }
@@ -92,13 +111,14 @@ enum State {
     Picks(Option<f64>, Vec<f64>),
     Plain(Box<dyn Accumulator>),
     Count,
+    Picker(Picker),
 }
 
 impl Fold {
     /// Takes the next values, of which there must be some.
     pub fn push(&mut self, values: &ArrayRef) -> Result<()> {
         let values = match self.state {
-            State::Picks(..) => values.clone(),
+            State::Picks(..) | State::Picker(_) => values.clone(),
             _ => self.unseen(values)?,
         };
         match &mut self.state {
@@ -108,6 +128,7 @@ impl Fold {
                 picks.extend([first, first + 1].into_iter().filter_map(here));
             }
             State::Plain(plain) => plain.update_batch(std::slice::from_ref(&values))?,
+            State::Picker(picker) => picker.push(&values)?,
             State::Picks(None, _) | State::Count => {}
         }
         self.seen += values.len();
@@ -132,6 +153,7 @@ impl Fold {
                 ScalarValue::Float64(position.zip(picks.first()).map(between))
             }
             State::Plain(mut plain) => plain.evaluate()?,
+            State::Picker(picker) => picker.finish()?,
             State::Count => ScalarValue::Int64(Some(self.seen as i64)),
         })
     }

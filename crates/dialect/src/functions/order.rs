@@ -42,7 +42,8 @@ pub static KEYED_CHARACTERS: Function = LazyLock::new(|| {
     })
 });
 
-fn keyed(args: &[ArrayRef], compared: &ArrayRef) -> Result<ArrayRef> {
+/// `args` are those of [`KEYED`], and `compared` is what orders the values.
+pub fn keyed(args: &[ArrayRef], compared: &ArrayRef) -> Result<ArrayRef> {
     let values = encoding(args[0].data_type())?.convert_columns(&args[..1])?;
     let rank = args.get(1).and_then(|it| it.as_primitive_opt::<UInt32Type>()?.values().first());
     let rank = rank.map_or(vec![], |it| it.to_be_bytes().into());
@@ -54,18 +55,23 @@ fn keyed(args: &[ArrayRef], compared: &ArrayRef) -> Result<ArrayRef> {
 }
 
 /// `of_keyed_value(bytes, like)`
-pub static OF_KEYED: Function = LazyLock::new(|| {
-    cast_like("of_keyed_value", |args, to| {
-        let (encoding, keyed) = (encoding(to)?, cast(&args[0], &BYTES)?);
-        let (parser, null) =
-            (encoding.parser(), encoding.convert_columns(&[new_null_array(to, 1)])?);
-        let values = keyed.as_binary_view().iter().map(|bytes| {
-            let (both, length) = bytes?.split_last_chunk()?;
-            Some(parser.parse(both.get(usize::from_le_bytes(*length)..)?))
-        });
-        cast(&encoding.convert_rows(values.map(|it| it.unwrap_or(null.row(0))))?[0], to)
-    })
-});
+pub static OF_KEYED: Function =
+    LazyLock::new(|| cast_like("of_keyed_value", |args, to| of_keyed(&args[0], to)));
+
+pub fn key_of(keyed: &[u8]) -> Option<&[u8]> {
+    let (both, length) = keyed.split_last_chunk()?;
+    both.get(..usize::from_le_bytes(*length))
+}
+
+pub fn of_keyed(keyed: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let (encoding, keyed) = (encoding(to)?, cast(keyed, &BYTES)?);
+    let (parser, null) = (encoding.parser(), encoding.convert_columns(&[new_null_array(to, 1)])?);
+    let values = keyed.as_binary_view().iter().map(|bytes| {
+        let (both, length) = bytes?.split_last_chunk()?;
+        Some(parser.parse(both.get(usize::from_le_bytes(*length)..)?))
+    });
+    cast(&encoding.convert_rows(values.map(|it| it.unwrap_or(null.row(0))))?[0], to)
+}
 
 fn key_type(types: &[DataType]) -> Result<DataType> {
     check_comparable(&types[0]).map(|()| BYTES)

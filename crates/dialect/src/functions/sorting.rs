@@ -105,9 +105,7 @@ pub static PERCENTILE_RANK: Function = LazyLock::new(|| {
                 (args[0].as_primitive::<Float64Type>(), args[1].as_primitive::<Int64Type>());
             let rank = |(fraction, count): (Option<f64>, Option<i64>)| {
                 let fraction = fraction.map(check_fraction).transpose()?;
-                Ok(fraction
-                    .zip(count)
-                    .map(|(it, count)| ((it * count as f64).ceil() as i64).max(1)))
+                Ok(fraction.zip(count).map(|(fraction, count)| discrete_rank(fraction, count)))
             };
             Ok(Arc::new(fractions.iter().zip(counts).map(rank).collect::<Result<Int64Array>>()?))
         },
@@ -143,6 +141,11 @@ pub static INTERPOLATE: Function = LazyLock::new(|| {
         },
     )
 });
+
+/// Counts from 1.
+pub fn discrete_rank(fraction: f64, count: i64) -> i64 {
+    ((fraction * count as f64).ceil() as i64).max(1)
+}
 
 pub fn check_fraction(fraction: f64) -> Result<f64> {
     if (0.0..=1.0).contains(&fraction) {

@@ -169,6 +169,7 @@ impl Shape {
                 let (rows, items): (Vec<_>, Vec<_>) = piece.unzip();
                 rows.iter().for_each(|&row| counts[row as usize] += 1);
                 let values = take(lists.values(), &UInt32Array::from(items), None)?;
+                let values = collector.sortable(values)?;
                 let rows = UInt32Array::from(rows);
                 let keys = match self.keys {
                     0 => batch_of(keys.schema(), Vec::new(), rows.len())?,

@@ -1,0 +1,267 @@
+//! `mode` and `percentile_disc`, which pick some of a group's values.
+//!
+//! Their states are `array_agg`'s. Their result is a list of only the picks, so however large a group
+//! is, no row has all its values. And a final aggregate can pick from values that come in order.
+
+use std::sync::{Arc, LazyLock};
+
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, ListArray, UInt32Array,
+};
+use datafusion::arrow::buffer::{NullBuffer, OffsetBuffer};
+use datafusion::arrow::compute::{partition, take};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::arrow::row::{RowConverter, SortField};
+use datafusion::common::{Result, ScalarValue, internal_err};
+use datafusion::functions_aggregate::array_agg::array_agg_udaf;
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature, Volatility,
+};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::Literal;
+
+use crate::functions::{discrete_rank, for_sorting, key_of, of_keyed};
+
+/// `__pick(value, fraction, descends, …)` lists a pick for each pair of further arguments. One with a
+/// NULL fraction is the mode. No value may be NULL, and with no values the list is.
+pub static PICK: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| {
+    Arc::new(AggregateUDF::new_from_impl(Picking(Signature::variadic_any(Volatility::Immutable))))
+});
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Picking(Signature);
+
+#[derive(Clone, Copy, Debug)]
+struct Pick {
+    fraction: Option<f64>,
+    descends: bool,
+}
+
+impl Pick {
+    /// Where a percentile lies among so many ascending values, counting from 0.
+    fn position(self, count: usize) -> Option<usize> {
+        let rank = discrete_rank(self.fraction?, count as i64) as usize;
+        Some(if self.descends { count.saturating_sub(rank) } else { rank - 1 })
+    }
+
+    /// Whether a mode is rather a value that comes `times` than a smaller one that came `before`.
+    fn prefers(self, times: usize, before: usize) -> bool {
+        times > before || times == before && self.descends
+    }
+}
+
+/// Which values a call wants.
+#[derive(Clone, Debug)]
+pub struct Picks(Arc<[Pick]>);
+
+impl Picks {
+    pub fn of(arguments: &[Arc<dyn PhysicalExpr>]) -> Result<Self> {
+        let pick = |pair: &[Arc<dyn PhysicalExpr>]| {
+            let constant = |at: usize| Some(pair.get(at)?.downcast_ref::<Literal>()?.value());
+            match (constant(0), constant(1)) {
+                (
+                    Some(&ScalarValue::Float64(fraction)),
+                    Some(&ScalarValue::Boolean(Some(descends))),
+                ) => Ok(Pick { fraction, descends }),
+                _ => internal_err!("what to pick must be constant"),
+            }
+        };
+        arguments[1..].chunks(2).map(pick).collect::<Result<_>>().map(Self)
+    }
+
+    /// Leaves only its picks in each list.
+    fn among(&self, lists: &ListArray) -> Result<ListArray> {
+        let keys = for_sorting(lists.values())?;
+        let converter = RowConverter::new(vec![SortField::new(keys.data_type().clone())])?;
+        let keys = converter.convert_columns(&[keys])?;
+        let key = |at: &u32| keys.row(*at as usize);
+        let (mut places, mut items) = (Vec::new(), Vec::new());
+        for ends in lists.offsets().windows(2).filter(|ends| ends[0] < ends[1]) {
+            items.clear();
+            items.extend(ends[0] as u32..ends[1] as u32);
+            items.sort_unstable_by_key(key);
+            let mode =
+                |pick: &Pick| {
+                    let runs = items.chunk_by(|a, b| key(a) == key(b));
+                    runs.fold(&items[..0], |best, run| {
+                        if pick.prefers(run.len(), best.len()) { run } else { best }
+                    })[0]
+                };
+            let place =
+                |it: &Pick| it.position(items.len()).map_or_else(|| mode(it), |at| items[at]);
+            places.extend(self.0.iter().map(place));
+        }
+        let nulls = NullBuffer::from_iter(lists.offsets().lengths().map(|count| count > 0));
+        let lengths = nulls.iter().map(|has_values| usize::from(has_values) * self.0.len());
+        let item = Arc::new(Field::new_list_field(lists.value_type(), true));
+        let values = take(lists.values(), &UInt32Array::from(places), None)?;
+        Ok(ListArray::try_new(item, OffsetBuffer::from_lengths(lengths), values, Some(nulls))?)
+    }
+}
+
+impl AggregateUDFImpl for Picking {
+    fn name(&self) -> &str {
+        "__pick"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        Ok(DataType::new_list(types[0].clone(), true))
+    }
+
+    fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        array_agg_udaf().state_fields(call)
+    }
+
+    fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        let picks = Picks::of(call.exprs)?;
+        Ok(Box::new(Lists { picks, lists: array_agg_udaf().accumulator(call)? }))
+    }
+
+    fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
+        true
+    }
+
+    fn create_groups_accumulator(
+        &self,
+        call: AccumulatorArgs,
+    ) -> Result<Box<dyn GroupsAccumulator>> {
+        let picks = Picks::of(call.exprs)?;
+        Ok(Box::new(Lists { picks, lists: array_agg_udaf().create_groups_accumulator(call)? }))
+    }
+}
+
+/// Either kind of accumulator, around that of `array_agg`.
+#[derive(Debug)]
+struct Lists<A> {
+    picks: Picks,
+    lists: A,
+}
+
+impl Accumulator for Lists<Box<dyn Accumulator>> {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.lists.update_batch(&values[..1])
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.lists.merge_batch(states)
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        self.lists.state()
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let list = self.lists.evaluate()?.to_array()?;
+        Ok(ScalarValue::List(Arc::new(self.picks.among(list.as_list())?)).compacted())
+    }
+
+    fn size(&self) -> usize {
+        self.lists.size()
+    }
+}
+
+impl GroupsAccumulator for Lists<Box<dyn GroupsAccumulator>> {
+    fn update_batch(
+        &mut self,
+        values: &[ArrayRef],
+        groups: &[usize],
+        filter: Option<&BooleanArray>,
+        group_count: usize,
+    ) -> Result<()> {
+        self.lists.update_batch(&values[..1], groups, filter, group_count)
+    }
+
+    fn merge_batch(
+        &mut self,
+        states: &[ArrayRef],
+        groups: &[usize],
+        group_count: usize,
+    ) -> Result<()> {
+        self.lists.merge_batch(states, groups, group_count)
+    }
+
+    fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
+        self.lists.state(emit_to)
+    }
+
+    fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
+        Ok(Arc::new(self.picks.among(self.lists.evaluate(emit_to)?.as_list())?))
+    }
+
+    fn convert_to_state(
+        &self,
+        values: &[ArrayRef],
+        filter: Option<&BooleanArray>,
+    ) -> Result<Vec<ArrayRef>> {
+        self.lists.convert_to_state(&values[..1], filter)
+    }
+
+    fn size(&self) -> usize {
+        self.lists.size()
+    }
+}
+
+/// Picks from one group's values, which come in ascending order and each behind its key.
+pub struct Picker {
+    picks: Picks,
+    value_type: DataType,
+    count: usize,
+    seen: usize,
+    /// The first of the latest equal values, and how many they are.
+    run: (Vec<u8>, usize),
+    /// Each pick so far. Of a mode, with how often it has come.
+    best: Vec<(Vec<u8>, usize)>,
+}
+
+impl Picker {
+    pub fn new(picks: Picks, count: usize, value_type: DataType) -> Self {
+        let best = vec![Default::default(); picks.0.len()];
+        Self { picks, value_type, count, seen: 0, run: Default::default(), best }
+    }
+
+    pub fn push(&mut self, keyed: &ArrayRef) -> Result<()> {
+        let values = keyed.as_binary_view();
+        let mut modes = Vec::new();
+        for (pick, best) in self.picks.0.iter().zip(&mut self.best) {
+            match pick.position(self.count).map(|at| at.checked_sub(self.seen)) {
+                Some(Some(at)) if at < values.len() => best.0 = values.value(at).to_vec(),
+                Some(_) => {}
+                None => modes.push((pick, best)),
+            }
+        }
+        self.seen += values.len();
+        if modes.is_empty() {
+            return Ok(());
+        }
+        for run in partition(std::slice::from_ref(keyed))?.ranges() {
+            let value = values.value(run.start);
+            if key_of(value) != key_of(&self.run.0) {
+                self.run = (value.to_vec(), 0);
+            }
+            self.run.1 += run.len();
+            for (pick, best) in &mut modes {
+                if pick.prefers(self.run.1, best.1) {
+                    best.clone_from(&self.run);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<ScalarValue> {
+        if self.seen == 0 {
+            return Ok(ScalarValue::new_null_list(self.value_type, true, 1));
+        }
+        let keyed: ArrayRef =
+            Arc::new(BinaryViewArray::from_iter_values(self.best.iter().map(|it| &it.0)));
+        let values = of_keyed(&keyed, &self.value_type)?;
+        let item = Arc::new(Field::new_list_field(self.value_type, true));
+        let offsets = OffsetBuffer::from_lengths([values.len()]);
+        Ok(ScalarValue::List(Arc::new(ListArray::try_new(item, offsets, values, None)?)))
+    }
+}
