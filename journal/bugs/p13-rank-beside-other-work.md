@@ -16,7 +16,8 @@ Reading found three more ways in which other tasks could fail a query that fits:
 beside which another attempt took memory is made again.
 
 **Tests.** `test_p13_…` in `tests/bugs/test_operators.py`, with 140 MiB of code, fails on `2a11e0a`. `p13_a_task_outwaits_those_that_have_the_memory`
-in the simulator's stories. The first and the third way have no test of their own.
+in the simulator's stories. The first way has `p13_the_smallest_batches_…` in `worker/src/attempt.rs`, and the third
+`p13_one_who_took_memory_…` among the tests of the worker's memory. Those two test the decision and the count, not a whole query.
 
 **Tried.** At first such a task was placed again at once. Two slices that each ran long in company could then keep each other from
 being alone without end. So it now waits, holding nothing, for five minutes first. That has no test, since each wait takes 15 s.

@@ -105,6 +105,44 @@ pub struct Attempt {
     pub sandbox: Arc<Sandbox>,
 }
 
+/// A try that ran out of memory.
+struct Shortage {
+    wanted: Company,
+    /// Whether it would not stand beside a long call in place of being alone.
+    insists: bool,
+    /// What it got.
+    company: Company,
+    batch_rows: usize,
+    /// Set if it was the allocator that refused, and not the pool.
+    breach: Option<Breach>,
+}
+
+#[derive(Debug, PartialEq)]
+enum Remedy {
+    Narrow(usize),
+    BeAlone,
+    Insist,
+}
+
+impl Shortage {
+    /// What to change for the next try. `None` once everything has been tried.
+    fn remedy(&self) -> Option<Remedy> {
+        let is_wide = self.batch_rows > NARROW_BATCH_ROWS;
+        if is_wide && matches!(self.breach, Some(Breach::Memory { sudden: true, .. })) {
+            // Smaller batches may do, and keep nobody else from a seat.
+            Some(Remedy::Narrow(NARROW_BATCH_ROWS))
+        } else if self.wanted == Company::Others {
+            Some(Remedy::BeAlone)
+        } else if self.company == Company::Others && !self.insists {
+            Some(Remedy::Insist)
+        } else {
+            // A merge of spilled runs holds a batch of each, and cannot spill those. It reserves
+            // only some, so the allocator may be the one to refuse.
+            is_wide.then(|| Remedy::Narrow((self.batch_rows / 16).max(NARROW_BATCH_ROWS)))
+        }
+    }
+}
+
 impl Attempt {
     /// Unless it finishes, it leaves nothing in the store. Whatever it does fails only its query.
     /// Once the query is `closed`, it is not waited for even inside one long call.
@@ -218,42 +256,31 @@ impl Attempt {
             // A library may have caught the unwinding, and made some other error of it.
             let breach = self.sandbox.take_breach();
             let error = breach.as_ref().map_or(error, |it| raise(breach_to_failure(it)));
-            let narrower = matches!(breach, Some(Breach::Memory { sudden: true, .. }))
-                && batch_rows > NARROW_BATCH_ROWS;
             match (size::fitting_rows(&error), to_failure(error)) {
                 (Some(rows), _) if batch_rows > 1 => {
                     self.query.narrow(stage, rows.min(batch_rows / 2));
                 }
-                // Smaller batches may do, and keep nobody else from a seat.
-                (_, Failure::Worker(error))
-                    if error.state == SqlState::OUT_OF_MEMORY && narrower =>
-                {
-                    tracing::info!(%query, %attempt, cause = error.message, "starts again narrower");
-                    self.query.narrow(stage, NARROW_BATCH_ROWS);
-                }
                 (_, Failure::Worker(error)) if error.state == SqlState::OUT_OF_MEMORY => {
-                    if wanted == Company::Alone && company != wanted && !insists {
-                        insists = true;
-                    } else if wanted == Company::Alone && batch_rows > NARROW_BATCH_ROWS {
-                        // A merge of spilled runs holds a batch of each, and cannot spill those.
-                        // It reserves only some, so the allocator may be the one to refuse.
-                        self.query.narrow(stage, (batch_rows / 16).max(NARROW_BATCH_ROWS));
-                    } else if wanted == Company::Alone {
-                        let was_disturbed = node.governor.intrusions() != intrusions;
-                        match self.out_of_memory(
-                            node,
-                            company,
-                            was_disturbed,
-                            error.message.clone(),
-                        ) {
-                            Failure::Worker(it) if it.state == SqlState::INSUFFICIENT_RESOURCES => {
-                                crowded = Some((it, 0));
+                    let cause = error.message;
+                    let remedy = Shortage { wanted, insists, company, batch_rows, breach }.remedy();
+                    match remedy {
+                        Some(Remedy::Narrow(rows)) => self.query.narrow(stage, rows),
+                        Some(Remedy::BeAlone) => wanted = Company::Alone,
+                        Some(Remedy::Insist) => insists = true,
+                        None => {
+                            let was_disturbed = node.governor.intrusions() != intrusions;
+                            match self.out_of_memory(node, company, was_disturbed, cause.clone()) {
+                                Failure::Worker(it)
+                                    if it.state == SqlState::INSUFFICIENT_RESOURCES =>
+                                {
+                                    crowded = Some((it, 0));
+                                }
+                                failure => return Err(failure),
                             }
-                            failure => return Err(failure),
                         }
                     }
-                    tracing::info!(%query, %attempt, cause = error.message, "starts again alone");
-                    wanted = Company::Alone;
+                    let how = if wanted == Company::Alone { "alone" } else { "narrower" };
+                    tracing::info!(%query, %attempt, cause, "starts again {how}");
                 }
                 (_, failure) => return Err(failure),
             }
@@ -368,5 +395,33 @@ impl Attempt {
         };
         let cause = error.detail.as_ref().map(|it| format!("{it}. ")).unwrap_or_default();
         error.with_detail(format!("{cause}The task was reading {named}."))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What a task that never fits tries, on a worker that it can have to itself.
+    fn remedies(sudden: Option<bool>) -> Vec<Remedy> {
+        let (mut wanted, mut batch_rows, mut tried) = (Company::Others, 8192, Vec::new());
+        loop {
+            let breach = sudden.map(|sudden| Breach::Memory { wanted: 1 << 20, sudden });
+            let shortage = Shortage { wanted, insists: false, company: wanted, batch_rows, breach };
+            let Some(remedy) = shortage.remedy() else { return tried };
+            match remedy {
+                Remedy::Narrow(rows) => batch_rows = rows,
+                Remedy::BeAlone | Remedy::Insist => wanted = Company::Alone,
+            }
+            tried.push(remedy);
+        }
+    }
+
+    #[test]
+    fn p13_the_smallest_batches_are_tried_alone_whether_the_pool_or_the_allocator_refuses() {
+        use Remedy::{BeAlone, Narrow};
+        assert_eq!(remedies(None), [BeAlone, Narrow(512), Narrow(NARROW_BATCH_ROWS)]);
+        assert_eq!(remedies(Some(false)), remedies(None));
+        assert_eq!(remedies(Some(true)), [Narrow(NARROW_BATCH_ROWS), BeAlone]);
     }
 }

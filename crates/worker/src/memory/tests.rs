@@ -103,6 +103,20 @@ async fn one_who_must_be_alone_waits_for_all_and_is_not_overtaken() {
     later.await;
 }
 
+#[tokio::test]
+async fn p13_one_who_took_memory_beside_a_lone_attempt_is_remembered_after_it_has_left() {
+    let (governor, ..) = governor();
+    let alone = governor.admit("ann", Company::Alone, || false).await;
+    let (before, enough) = (governor.intrusions(), 2 * governor.budget.floor());
+    consumer(&alone.pool, true).try_grow(enough).unwrap();
+    assert_eq!(governor.intrusions(), before);
+
+    let standing = governor.admit("bob", Company::Others, || true).await;
+    consumer(&standing.pool, true).try_grow(enough).unwrap();
+    drop(standing);
+    assert!(!governor.has_anyone_standing() && governor.intrusions() > before);
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn the_peak_is_read_from_the_system() {
