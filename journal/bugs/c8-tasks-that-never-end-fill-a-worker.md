@@ -14,4 +14,4 @@ gets a place. The seat is c5's.
 **Cost.** Such a worker can have up to 16 more tasks.
 
 **Second try.** A lookup and a join of several stages answered within 3 s beside 3, 16 and 20 users with such tasks, on 192 MiB and 1 GiB.
-Beside 40 on one worker of 192 MiB the join had not after 25 s. That is past the 16 that `docs/sharing.md` promises.
+Beside 40 on one worker of 192 MiB the join had not after 25 s. That is [c38](c38-more-long-tasks-than-places.md).

@@ -33,6 +33,8 @@ LOOKUP = "SELECT count(*) FROM small"
 REPORT = "SELECT count(DISTINCT v), max(length(md5(v::text))) FROM generate_series(1, 3000000) g(v)"
 LONG_TASKS = """SELECT max(md5((v + w)::text))
     FROM generate_series(1, 100000000) g(v), generate_series(1, 10000) h(w)"""
+ENDLESS_TASKS = """SELECT max(md5((v + w)::text))
+    FROM generate_series(1, 10000000000000) g(v), generate_series(1, 10000) h(w)"""
 
 
 @contextlib.contextmanager
@@ -296,6 +298,21 @@ def test_c8_tasks_that_never_end_leave_room_for_a_lookup(tmp_path, memory, users
                 leave_open(connection, f"c{at}", LONG_TASKS)
             time.sleep(0.2)
         assert_serves_others(cluster)
+
+
+@pytest.mark.alone
+def test_c38_a_place_is_taken_back_however_many_users_have_tasks_that_never_end(tmp_path):
+    join = "SELECT count(*) FROM small a JOIN (SELECT DISTINCT v % 10 AS v FROM small) b USING (v)"
+    tasks = "SELECT running_tasks FROM system.workers"
+    with running(tmp_path, workers=1, memory="192MiB") as cluster, contextlib.ExitStack() as stack:
+        for at in range(40):
+            connection = stack.enter_context(cluster.connect(user=f"u{at}"))
+            assert leave_open(connection, "long", ENDLESS_TASKS)
+        wait_until(lambda: run(cluster, tasks)[0][0] >= 21, "every place to be taken", 180)
+        for _ in range(5):
+            assert answer(cluster, LOOKUP) == [(1000,)]
+            assert answer(cluster, join) == [(9,)]
+        assert run(cluster, "SELECT error FROM system.queries WHERE state = 'failed'") == []
 
 
 def test_c9_unread_cursors_leave_a_workers_memory_to_others(tmp_path):

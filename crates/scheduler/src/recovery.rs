@@ -179,7 +179,7 @@ impl Run {
     }
 
     /// Gives up an attempt, so that its slice is tried again.
-    fn abandon(&mut self, cx: &mut Context<'_>, id: AttemptId) -> Option<Attempt> {
+    pub fn abandon(&mut self, cx: &mut Context<'_>, id: AttemptId) -> Option<Attempt> {
         let attempt = self.ledger.withdraw(id)?;
         self.trace.ended(cx.now, id, AttemptOutcome::Failed);
         self.totals.attempts_retried += 1;

@@ -345,6 +345,7 @@ impl Scheduler {
             run.tend_takeover(cx);
             run.look_for_files(cx);
         });
+        self.displace_guests(actions);
         self.admit_and_place(actions, usize::MAX);
         self.with_each_run(actions, Run::race_stragglers);
     }
@@ -367,6 +368,26 @@ impl Scheduler {
             if before.len() <= 1 || !before.contains(&worker) {
                 self.with_each_run(actions, |run, cx| run.do_without(cx, worker));
             }
+        }
+    }
+
+    /// Takes a place back on each worker that has more long tasks than it has places for guests.
+    fn displace_guests(&mut self, actions: &mut Vec<Action>) {
+        let started_at = |query, attempt| {
+            Some(self.running.get(&query)?.ledger.attempts.get(&attempt)?.started_at)
+        };
+        let guests = self
+            .workers
+            .iter()
+            .filter_map(|(id, it)| Some((id, it.guest_to_displace(started_at)?)));
+        for (worker, (query, attempt)) in guests.collect::<Vec<_>>() {
+            self.workers.update(worker, |worker| {
+                worker.displaced.retain(|query| self.running.contains_key(query));
+                worker.displaced.insert(query);
+            });
+            self.with_run(query, actions, |run, cx| {
+                run.abandon(cx, attempt);
+            });
         }
     }
 
@@ -398,7 +419,8 @@ impl Scheduler {
                 let keeps_a_place = |worker: &Worker| {
                     worker.has_room_beside_stalled()
                         || several_users
-                            && (worker.sole_user(&self.shares).is_some() || worker.is_jammed())
+                            && (worker.sole_user(&self.shares).is_some()
+                                || worker.is_jammed_for(own.1, &self.shares))
                 };
                 match considered().any(keeps_a_place) {
                     true => continue,

@@ -26,8 +26,10 @@ const MEMORY_FOR_A_TASK: Bytes = Bytes::mib(256);
 const MOST_STALLED_QUERIES: usize = 3;
 /// A task that has run for between one and two of these may well run for hours.
 const TIME_TO_LINGER: Duration = Duration::from_secs(1);
-/// So many users at once can get a place beside such tasks.
+/// So many users at once can keep a place beside such tasks.
 const MOST_GUESTS: usize = 16;
+/// So many more get in. When the task of one lingers too, the oldest guest loses its place.
+const MOST_NEWCOMERS: usize = 4;
 const READMITTED_FOR: Duration = Duration::from_secs(30);
 /// News of links comes in bursts, and a part of a burst may point at the wrong workers.
 const TIME_BETWEEN_REVIEWS: Duration = Duration::from_millis(150);
@@ -59,6 +61,9 @@ pub struct Worker {
     /// Those that were running at the last look, which was at this time, and at the one before too.
     seen: (BTreeSet<(QueryId, AttemptId)>, Duration),
     lingering: BTreeSet<(QueryId, AttemptId)>,
+    /// The queries that have lost a place here to a newcomer. They are not newcomers again, or long
+    /// tasks would push each other out for ever.
+    pub(crate) displaced: BTreeSet<QueryId>,
     /// As of its last heartbeat. They steer tasks elsewhere, and shut none out: the worker decides.
     pub running_for_others: u32,
     pub slowness: Slowness,
@@ -147,7 +152,10 @@ impl Worker {
             && !self.stalled.contains(&query)
             && own_stalled.count() < MOST_STALLED_QUERIES
             || self.sole_user(shares).is_some_and(|sole| Some(sole) != user)
-            || self.is_jammed() && self.running.iter().all(|task| shares.user(task.0) != user)
+            || (self.running.len() < self.most_tasks() + MOST_GUESTS
+                || !self.displaced.contains(&query))
+                && self.running.iter().all(|task| shares.user(task.0) != user)
+                && self.is_jammed_for(query, shares)
     }
 
     pub(crate) fn note_lingering(&mut self, now: Duration) {
@@ -157,15 +165,38 @@ impl Worker {
         }
     }
 
-    /// Whether its slots are full of tasks that do not end. A user who has none of them then gets a
-    /// place, whoever has the others.
-    pub(crate) fn is_jammed(&self) -> bool {
-        let (tasks, slots) = (self.running.len(), self.hello.slots.max(1) as usize);
-        let old = self.lingering.intersection(&self.running).count();
+    /// Whether its slots are full of tasks that do not end, and few others come before `query`. A user
+    /// who has no task here then gets a place, whoever has the others.
+    pub(crate) fn is_jammed_for(&self, query: QueryId, shares: &Shares) -> bool {
+        let slots = self.hello.slots.max(1) as usize;
+        let mut sooner = (self.running.difference(&self.lingering))
+            .filter(|task| shares.rank(task.0, 1) <= shares.rank(query, 1));
         self.takes_work()
-            && old >= slots
-            && tasks - old < slots
-            && tasks < 3 * slots + 2 + MOST_GUESTS
+            && self.running.len() < self.most_tasks() + MOST_GUESTS + MOST_NEWCOMERS
+            && self.lingering.intersection(&self.running).nth(slots - 1).is_some()
+            && sooner.nth(slots - 1).is_none()
+    }
+
+    /// The oldest guest's task, if newcomers have come to stay. The oldest tasks of all are never
+    /// disturbed. `started_at` knows only the attempts that have not been cancelled.
+    pub(crate) fn guest_to_displace(
+        &self,
+        started_at: impl Fn(QueryId, AttemptId) -> Option<Duration>,
+    ) -> Option<(QueryId, AttemptId)> {
+        let most = self.most_tasks() + MOST_GUESTS;
+        if self.lingering.len() <= most {
+            return None;
+        }
+        let lingering = self.lingering.intersection(&self.running);
+        let mut by_age: Vec<_> =
+            lingering.filter_map(|&task| Some((started_at(task.0, task.1)?, task))).collect();
+        by_age.sort_unstable();
+        (by_age.len() > most).then(|| by_age[self.most_tasks()].1)
+    }
+
+    /// Besides those of guests.
+    fn most_tasks(&self) -> usize {
+        3 * self.hello.slots.max(1) as usize + 2
     }
 
     /// The user who has all of its tasks, if they fill its slots. Those may run for hours, so there is
@@ -181,7 +212,7 @@ impl Worker {
     pub fn has_room(&self, extra: usize, give_way: impl Fn(QueryId) -> bool) -> bool {
         let (tasks, slots) = (self.running.len(), self.hello.slots.max(1) as usize);
         let by_memory = (self.hello.memory_budget.0 / MEMORY_FOR_A_TASK.0) as usize;
-        let most = by_memory.clamp(slots + 2, 3 * slots + 2);
+        let most = by_memory.clamp(slots + 2, self.most_tasks());
         let mut staying = self.running.iter().filter(|(query, _)| !give_way(*query));
         self.takes_work()
             && tasks < most
@@ -247,6 +278,7 @@ impl Workers {
                 running,
                 seen: (BTreeSet::new(), now),
                 lingering: BTreeSet::new(),
+                displaced: BTreeSet::new(),
                 running_for_others: 0,
                 slowness: Slowness::default(),
                 last_task: 0,

@@ -34,7 +34,9 @@ const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
 /// When no seat has changed hands for so long, a user who has none here goes on without.
 const JAMMED_AFTER: Duration = Duration::from_secs(2);
-const MOST_GUESTS: usize = 16;
+/// The coordinators bound how many users have tasks here, and take those places back. A bound of
+/// the worker's own would leave some of the tasks waiting for good.
+const MOST_GUESTS: usize = Semaphore::MAX_PERMITS;
 
 pub struct Governor {
     pub budget: Budget,
@@ -108,7 +110,10 @@ impl Governor {
             self.standing_room.clone().acquire_owned().await
         };
         let guest = async {
-            while wanted == Company::Alone || !self.shuts_out(user) {
+            if wanted == Company::Alone {
+                tokio::time::sleep(PATIENCE).await;
+            }
+            while !self.shuts_out(user) {
                 tokio::time::sleep(TIME_BETWEEN_LOOKS).await;
             }
             self.guest_room.clone().acquire_owned().await

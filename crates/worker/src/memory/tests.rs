@@ -1,7 +1,9 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use datafusion::arrow::array::{Int64Array, RecordBatch};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
+use futures::future::join_all;
 use futures::{FutureExt, poll};
 use pivotwell_operators::exchange::OutputStore;
 use pivotwell_protocol::{AttemptId, Bytes, ColumnId, ExchangeId, Layout, QueryId, Sink};
@@ -115,6 +117,16 @@ async fn p13_one_who_took_memory_beside_a_lone_attempt_is_remembered_after_it_ha
     consumer(&standing.pool, true).try_grow(enough).unwrap();
     drop(standing);
     assert!(!governor.has_anyone_standing() && governor.intrusions() > before);
+}
+
+#[tokio::test]
+async fn c38_every_user_gets_in_beside_attempts_that_keep_their_seats() {
+    let (governor, ..) = governor();
+    let _all = governor.admit("eve", Company::Alone, || false).await;
+    let users: Vec<_> = (0..40).map(|user| user.to_string()).collect();
+    let wishes = users.iter().zip([Company::Others, Company::Alone].into_iter().cycle());
+    let seats = join_all(wishes.map(|(user, wanted)| governor.admit(user, wanted, || false)));
+    assert!(tokio::time::timeout(Duration::from_secs(120), seats).await.is_ok());
 }
 
 #[cfg(target_os = "linux")]
