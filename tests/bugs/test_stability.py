@@ -315,6 +315,23 @@ def test_c38_a_place_is_taken_back_however_many_users_have_tasks_that_never_end(
         assert run(cluster, "SELECT error FROM system.queries WHERE state = 'failed'") == []
 
 
+def test_c40_an_administrator_gets_in_when_every_connection_is_taken(tmp_path):
+    (password := tmp_path / "password").write_text("sesame")
+    flags = ["--max-connections", "2", "--admin-password-file", password]
+    with Cluster(tmp_path / "cluster", workers=1, flags=flags) as cluster:
+        with cluster.connect(user="admin", password="sesame") as first:
+            first.execute("CREATE USER eve PASSWORD 'apple'")
+            hoard = [cluster.connect(user="eve", password="apple")]
+            with pytest.raises(psycopg.OperationalError, match="too many clients"):
+                cluster.connect(user="eve", password="apple")
+            with cluster.connect(user="admin", password="sesame") as admin:
+                ended = (
+                    "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'eve'"
+                )
+                assert admin.execute(ended).fetchall() == [(True,)]
+        hoard[0].close()
+
+
 def test_c9_unread_cursors_leave_a_workers_memory_to_others(tmp_path):
     """With lists of five values the test passes."""
     collect = "SELECT cardinality(array_agg(v)) FROM generate_series(1, 2000000) g(v)"

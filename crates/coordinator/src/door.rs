@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::{Error, Identity, Result, SqlState};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -27,6 +27,8 @@ use tls::Tls;
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 /// After this much silence the kernel asks whether the client's machine is still there.
 const KEEP_ALIVE: Duration = Duration::from_secs(60);
+/// Beyond `--max-connections`, so that an administrator can get in to end the sessions of others.
+const SEATS_FOR_ADMINISTRATORS: usize = 8;
 const BACKLOG: u32 = 4096;
 /// The first byte of every TLS connection.
 pub const TLS_HANDSHAKE: u8 = 0x16;
@@ -65,13 +67,15 @@ pub struct Doors {
     tls: Option<Tls>,
     lobby: Lobby,
     seats: Arc<Semaphore>,
+    reserved_seats: Arc<Semaphore>,
 }
 
 impl Doors {
     pub fn new(config: &DoorConfig) -> Result<Self> {
         let tls = config.tls.as_ref().map(|(certificate, key)| Tls::load(certificate, key));
         let seats = Arc::new(Semaphore::new(config.max_connections.min(Semaphore::MAX_PERMITS)));
-        Ok(Self { tls: tls.transpose()?, lobby: Lobby::default(), seats })
+        let reserved_seats = Arc::new(Semaphore::new(SEATS_FOR_ADMINISTRATORS));
+        Ok(Self { tls: tls.transpose()?, lobby: Lobby::default(), seats, reserved_seats })
     }
 
     pub fn has_tls(&self) -> bool {
@@ -133,8 +137,13 @@ impl Doors {
         Ok(Either::Right(Box::new(tls.acceptor(protocols).accept(socket).await?)))
     }
 
-    pub fn seat(&self) -> Result<Seat> {
-        self.seats.clone().try_acquire_owned().map_err(|_| {
+    /// Until a user is created every client is an administrator, so none has a reserved seat.
+    pub fn seat(&self, client: &Identity) -> Result<Seat> {
+        let mut seat = self.seats.clone().try_acquire_owned();
+        if client.admin && client.account.is_some() {
+            seat = seat.or_else(|_| self.reserved_seats.clone().try_acquire_owned());
+        }
+        seat.map_err(|_| {
             Error::new(SqlState::TOO_MANY_CONNECTIONS, "sorry, too many clients already")
                 .with_hint("Close idle connections, or raise the coordinator's --max-connections.")
         })

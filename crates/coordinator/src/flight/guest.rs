@@ -79,7 +79,7 @@ impl Guest {
         carried: Carried,
     ) -> Result<Self> {
         let engine = &server.engine;
-        let _seat = engine.doors.seat()?;
+        let _seat = engine.doors.seat(&identity)?;
         let headers = Mutex::new(at_startup.iter().cloned().collect());
         let mut session = Session::new(engine.clone(), identity.clone(), at_startup)?;
         let id = carried.transaction.as_ref().map_or_else(rand::random, |(id, _)| *id);

@@ -65,7 +65,7 @@ pub async fn run(
     Extension(Connection { scripts, .. }): Extension<Connection>,
     request: Request,
 ) -> Reply<Response> {
-    let seat = site.engine.doors.seat()?;
+    let seat = site.engine.doors.seat(&identity)?;
     let settings = vec![("application_name".into(), "console".into())];
     let mut session = Session::new(site.engine, identity, settings)?;
     let length = request.body().size_hint().upper().map_or(MAX_SCRIPT_BYTES, |it| it as usize);

@@ -97,7 +97,10 @@ pub async fn greet(caller: Caller, engine: &Arc<Engine>) -> Option<Arrival> {
         negotiate_version(minor_version, &parameters, &mut outbox);
         let logging_in = log_in(engine, peer, user(&parameters)?, &mut reader, &mut outbox);
         let identity = stranger.in_time(logging_in).await?;
-        Ok((doors.seat()?, Session::new(engine.clone(), identity, settings(&parameters)?)?))
+        Ok((
+            doors.seat(&identity)?,
+            Session::new(engine.clone(), identity, settings(&parameters)?)?,
+        ))
     };
     let admitted: Result<_> = admitting.await;
     match admitted {
