@@ -56,7 +56,6 @@ def test_c27_the_median_of_one_large_group_spills(tmp_path):
         assert run(cluster, sql) == [(15000001,)]
 
 
-@known_issue("each coordinator counts a user's limits by itself, so two allow twice as much")
 def test_c28_a_users_limit_is_that_of_the_cluster(tmp_path):
     sessions = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'bob'"
     with small_cluster(tmp_path, coordinators=2) as cluster, contextlib.ExitStack() as stack:
@@ -68,6 +67,46 @@ def test_c28_a_users_limit_is_that_of_the_cluster(tmp_path):
         wait_until(lambda: watcher.execute(sessions).fetchone() == (2,), "the news to spread")
         with pytest.raises(psycopg.OperationalError, match="too many connections"):
             cluster.connect(second, user="bob").close()
+
+
+def test_c28_a_user_at_their_limit_can_move_to_another_coordinator_at_once(tmp_path):
+    sessions = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'bob'"
+    with small_cluster(tmp_path, coordinators=2) as cluster:
+        first, second = cluster.coordinators
+        with cluster.connect(second) as watcher:
+            run(cluster, "ALTER USER ALL SET pivotwell.max_connections = 1")
+            for leave in psycopg.Connection.close, lambda _: first.kill():
+                wait_until(lambda: watcher.execute(sessions).fetchone() == (0,), "no session")
+                with contextlib.closing(cluster.connect(first, user="bob")) as bob:
+                    wait_until(lambda: watcher.execute(sessions).fetchone() == (1,), "the news")
+                    leave(bob)
+                    cluster.connect(second, user="bob").close()
+
+
+def test_c28_so_are_those_on_cursors_and_on_running_queries(tmp_path):
+    endless = "CURSOR WITH HOLD FOR SELECT max(v % 7) FROM generate_series(1, 1000000000000) g(v)"
+    known = "SELECT 1 FROM pg_stat_activity WHERE application_name = %s"
+    states = "SELECT state FROM system.queries WHERE user_name = 'bob' ORDER BY submitted_at"
+    with small_cluster(tmp_path, coordinators=2) as cluster, contextlib.ExitStack() as stack:
+        first, second = cluster.coordinators
+        watcher = stack.enter_context(cluster.connect(second))
+        run(cluster, "ALTER USER ALL SET pivotwell.max_cursors = 2")
+        run(cluster, "ALTER USER ALL SET pivotwell.max_running = 1")
+        here, there = (
+            stack.enter_context(cluster.connect(it, user="bob")) for it in (first, second)
+        )
+        here.execute(f"DECLARE a {endless}")
+        wait_until(lambda: watcher.execute(states).fetchall() == [("running",)], "its start")
+        # Once the second piece of news has come, a whole round has known of the query.
+        for name in "one", "two":
+            here.execute(f"SET application_name = {name}")
+            wait_until(lambda name=name: watcher.execute(known, [name]).fetchall(), "the news")
+        there.execute(f"DECLARE b {endless}")
+        with pytest.raises(psycopg.errors.ConfigurationLimitExceeded):
+            there.execute(f"DECLARE c {endless}")
+        wait_until(lambda: watcher.execute(states).fetchall()[1:2] == [("queued",)], "the queue")
+        here.execute("CLOSE a")
+        wait_until(lambda: watcher.execute(states).fetchall()[1:2] == [("running",)], "its turn")
 
 
 @known_issue(

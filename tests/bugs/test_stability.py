@@ -35,6 +35,7 @@ LONG_TASKS = """SELECT max(md5((v + w)::text))
     FROM generate_series(1, 100000000) g(v), generate_series(1, 10000) h(w)"""
 ENDLESS_TASKS = """SELECT max(md5((v + w)::text))
     FROM generate_series(1, 10000000000000) g(v), generate_series(1, 10000) h(w)"""
+LONG = "generate_series(1, 10000000000) g(v)"
 
 
 @contextlib.contextmanager
@@ -313,6 +314,29 @@ def test_c38_a_place_is_taken_back_however_many_users_have_tasks_that_never_end(
             assert answer(cluster, LOOKUP) == [(1000,)]
             assert answer(cluster, join) == [(9,)]
         assert run(cluster, "SELECT error FROM system.queries WHERE state = 'failed'") == []
+
+
+@pytest.mark.alone
+@pytest.mark.parametrize("coordinators", [1, 2])
+def test_c39_two_users_do_not_keep_every_place_among_the_running(tmp_path, coordinators):
+    """The report needs far more than the trial of a queued query."""
+    report = "SELECT count(DISTINCT md5(v::text)) FROM generate_series(1, 3000000) g(v)"
+    states = "SELECT state, count(*) FROM system.queries WHERE user_name <> 'ann' GROUP BY 1"
+    flags = ["--max-running", "10"]
+    with (
+        running(tmp_path, memory="1GiB", coordinators=coordinators, flags=flags) as cluster,
+        cluster.connect(cluster.coordinators[-1], user="eve") as eve,
+        cluster.connect(cluster.coordinators[-1], user="mallory") as mallory,
+    ):
+
+        def count_running() -> int:
+            return dict(run(cluster, states, user="ann")).get("running")
+
+        for at, connection in itertools.product(range(5), [eve, mallory]):
+            assert leave_open(connection, f"c{at}", f"SELECT max(md5(v::text)) FROM {LONG}")
+        wait_until(lambda: count_running() == 10, "every place to be taken")
+        assert answer(cluster, report, 120) == [(3_000_000,)]
+        wait_until(lambda: count_running() == 10, "the place to be given again")
 
 
 def test_c40_an_administrator_gets_in_when_every_connection_is_taken(tmp_path):

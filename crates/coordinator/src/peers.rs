@@ -26,7 +26,7 @@ use pivotwell_scheduler::Elsewhere;
 use serde::{Deserialize, Serialize};
 
 use crate::driver::Owned;
-use crate::session::{Engine, SessionRow, Signal, TIME_TO_RETURN, adopt, orphaned};
+use crate::session::{Amounts, Engine, SessionRow, Signal, TIME_TO_RETURN, adopt, orphaned};
 
 const ROUND: Duration = Duration::from_millis(200);
 const RENEWAL: Duration = Duration::from_secs(1);
@@ -45,6 +45,8 @@ pub struct News {
     parked: Vec<QueryId>,
     sessions: Vec<SessionRow>,
     signals: Vec<Signal>,
+    /// What counts against each user's limits.
+    held: HashMap<String, Amounts>,
 }
 
 /// The coordinators as of the last round.
@@ -65,6 +67,8 @@ pub struct Peers {
 struct View {
     own_id: u64,
     coordinators: Vec<(Coordinator, News)>,
+    /// When the one that has been silent longest, and is still believed, was last heard.
+    all_heard_at: Option<Instant>,
     cut_off: bool,
 }
 
@@ -122,6 +126,16 @@ impl Peers {
         let others =
             view.coordinators.iter().filter(|it| it.0.id != view.own_id && it.0.is_alive());
         others.flat_map(|(_, news)| part(news)).collect()
+    }
+
+    /// Waits while the others' news may be older than this call, unless they cease to be `in_the_way`.
+    pub async fn await_news(&self, in_the_way: impl Fn() -> bool) {
+        // News takes a round to be written, and another to be read.
+        let fresh = Instant::now() + 2 * ROUND;
+        let is_stale = || self.view.read().all_heard_at.is_some_and(|at| at < fresh);
+        while in_the_way() && is_stale() && Instant::now() < fresh + LEASE + RENEWAL {
+            tokio::time::sleep(ROUND / 4).await;
+        }
     }
 
     pub fn adopt_no_more(&self) {
@@ -263,6 +277,7 @@ impl Rounds {
         let mut news = News { active_workers: driver.active_workers(), ..News::default() };
         if self.engine.peers.alive().len() > 1 {
             (news.parked, news.signals) = (driver.parked(), self.engine.sessions.outgoing());
+            news.held = self.engine.quotas.held();
             // What idle sessions last ran would be most of the news.
             news.sessions = self.engine.sessions.rows();
             news.sessions.iter_mut().filter(|it| !it.is_active).for_each(|it| it.query.clear());
@@ -290,6 +305,10 @@ impl Rounds {
         if others.clone().next().is_some() {
             self.catalog.share();
         }
+        let held = others.clone().flat_map(|(_, news)| news.held.clone());
+        self.engine.quotas.note_elsewhere(held.collect());
+        let longest_silence = others.clone().map(|(it, _)| it.silence).max();
+        let all_heard_at = longest_silence.and_then(|it| Instant::now().checked_sub(it));
         let own = self.engine.driver.active_workers();
         let better_off = others.filter(|(_, news)| news.active_workers > own * 2);
         let age_of_news = better_off.map(|(it, _)| it.silence).min();
@@ -300,7 +319,8 @@ impl Rounds {
         let lacked_for = self.reached_workers_at.max(self.witness_since).elapsed();
         let cut_off =
             lacked_for > CUT_OFF_AFTER && age_of_news.is_some_and(|age| age + RENEWAL < lacked_for);
-        *self.engine.peers.view.write() = View { own_id: self.id, coordinators, cut_off };
+        *self.engine.peers.view.write() =
+            View { own_id: self.id, coordinators, all_heard_at, cut_off };
         let alive = self.engine.peers.alive().into_iter();
         self.engine.driver.introduce(alive.map(|it| (it.member.name, it.member.address)).collect());
         if cut_off {
@@ -367,13 +387,16 @@ impl Rounds {
     fn share_limits(&mut self, roll: &Roll) -> Result<()> {
         let limit = self.engine.driver.limits().running;
         let (wanted, others) = seats::share(roll, self.id, limit);
-        let elsewhere = |seats| Elsewhere { seats: limit - seats, ..others };
         if wanted > self.seats && self.seats < limit.saturating_sub(others.seats) {
             self.seats = self.catalog.take_seats(wanted, limit)?;
             self.renewed.1 = self.seats;
         }
         let usable = wanted.min(self.seats);
-        self.seats = usable.max(self.engine.driver.share_limits(elsewhere(usable)));
+        let scheduled = self.engine.peers.news(|it| it.queries.keys().copied().collect::<Vec<_>>());
+        let own = self.engine.driver.tenures.all().into_iter().map(|it| it.tenure.query);
+        let ahead = seats::ahead(roll, self.id, &own.chain(scheduled).collect());
+        let elsewhere = Elsewhere { seats: limit - usable, ahead, ..others };
+        self.seats = usable.max(self.engine.driver.share_limits(elsewhere));
         Ok(())
     }
 }

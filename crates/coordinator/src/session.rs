@@ -59,7 +59,7 @@ use pg_catalog::Assignment;
 use prepared::Prepared;
 pub use prepared::{duplicate_statement, no_statement};
 use query::PLAN_COLUMN;
-pub use quotas::{Account, Charge, SMALL_MESSAGE_BYTES, exceeded};
+pub use quotas::{Account, Amounts, Charge, SMALL_MESSAGE_BYTES, exceeded};
 pub use resume::{TIME_TO_RETURN, adopt, orphaned, remind};
 use statement::Command;
 pub use statement::Statement;

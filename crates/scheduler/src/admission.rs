@@ -3,7 +3,8 @@
 //! Nobody knows how long a query is before it has run, least of all from its estimates. So a query
 //! in the queue is tried: it may use a little slot time, and keeps what that achieves. A short one
 //! ends without ever being admitted. A long one stops there until its turn comes, which is the
-//! oldest query's of the user who has the fewest admitted.
+//! oldest query's of the user who has the fewest admitted. If another user has far more, their newest
+//! goes back to the queue for it, and keeps its work.
 //!
 //! A query whose client does not read is parked: it gives up its place, so it keeps nobody waiting.
 //! When its client reads on, it is tried again and waits for a place, but is never refused.
@@ -14,6 +15,9 @@ use std::time::Duration;
 
 use derive_more::Display;
 use pivotwell_protocol::{Error, QueryId, SqlState, UserLimits};
+
+/// A user who has so many more queries running than one who waits gives up a place.
+const UNFAIR_LEAD: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -67,12 +71,16 @@ pub enum Wait {
 }
 
 /// How much of the limits the other coordinators have.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Elsewhere {
     /// Of the limit on running queries, used or not.
     pub seats: usize,
     pub running: usize,
     pub queued: usize,
+    /// Of the users who have a query queued there, the fewest older ones that any has.
+    pub next_turn: Option<usize>,
+    /// Each user's queries that run there, or have waited longer than any of theirs here.
+    pub ahead: BTreeMap<String, usize>,
 }
 
 #[derive(Debug, Default)]
@@ -82,7 +90,7 @@ pub struct Admission {
     owners: BTreeMap<QueryId, Arc<str>>,
     running: usize,
     parked: BTreeSet<QueryId>,
-    /// Those of the queued queries that have been parked before.
+    /// Those of the queued queries that have been parked or admitted before.
     resumed: BTreeSet<QueryId>,
     for_all: UserLimits,
     by_user: BTreeMap<String, UserLimits>,
@@ -156,23 +164,52 @@ impl Admission {
 
     /// Admits the query whose turn it is, if there is room.
     pub fn admit(&mut self, limits: &Limits) -> Option<QueryId> {
-        if self.running
-            >= limits
-                .running
-                .saturating_sub(self.elsewhere.seats)
-                .min(self.owners.len() - self.parked.len())
-        {
+        if self.running >= self.places(limits).min(self.owners.len() - self.parked.len()) {
             return None;
         }
-        let most = |user: &str| self.by_user.get(user).unwrap_or(&self.for_all).running;
-        let waiting = self.users.iter_mut().filter(|(_, it)| !it.queued.is_empty());
-        let waiting = waiting.filter(|(user, it)| it.running < most(user)).map(|(_, it)| it);
-        let next = waiting.min_by_key(|it| (it.running, it.queued.first().copied()))?;
-        next.running += 1;
+        let (_, query) = self.next_in_turn()?;
+        let queries = self.users.get_mut(self.owners.get(&query)?)?;
+        queries.queued.remove(&query);
+        queries.running += 1;
         self.running += 1;
-        next.queued.pop_first().inspect(|query| {
-            self.resumed.remove(query);
-        })
+        self.resumed.remove(&query);
+        Some(query)
+    }
+
+    /// Queues the newest running query of the user who has the most, if that is far more than one who
+    /// waits has: here for a query that `needs_a_place`, or elsewhere for a seat that is in use here.
+    pub fn take_back(
+        &mut self,
+        limits: &Limits,
+        needs_a_place: impl Fn(QueryId) -> bool,
+    ) -> Option<QueryId> {
+        let places = self.places(limits);
+        let here = self.next_in_turn().filter(|it| self.running >= places && needs_a_place(it.1));
+        let elsewhere = self.elsewhere.next_turn.filter(|_| self.running > places);
+        let fewest = here.map(|(running, _)| running).into_iter().chain(elsewhere).min()?;
+        let (user, most) = self.users.iter().max_by_key(|(_, it)| it.running)?;
+        if most.running < fewest + UNFAIR_LEAD {
+            return None;
+        }
+        let runs = |query| !most.queued.contains(query) && !self.parked.contains(query);
+        let (&newest, _) =
+            self.owners.iter().rfind(|(query, owner)| *owner == user && runs(query))?;
+        self.park(newest);
+        self.resume(newest).then_some(newest)
+    }
+
+    fn places(&self, limits: &Limits) -> usize {
+        limits.running.saturating_sub(self.elsewhere.seats)
+    }
+
+    /// The queued query whose turn it is, after how many its user has running.
+    fn next_in_turn(&self) -> Option<(usize, QueryId)> {
+        let turns = self.users.iter().filter_map(|(user, it)| {
+            let first = *it.queued.first()?;
+            let elsewhere = self.elsewhere.ahead.get(&**user).unwrap_or(&0);
+            (it.running + elsewhere < self.limits_of(user).running).then_some((it.running, first))
+        });
+        turns.min()
     }
 
     /// While the queue is too long: the newest query of the user who has the most in it. So one
@@ -243,6 +280,21 @@ mod tests {
         assert_eq!(admission.admit(&limits), None);
         admission.enqueue(QueryId(2), "ann".into());
         assert_eq!(admission.admit(&limits), Some(QueryId(2)));
+    }
+
+    #[test]
+    fn c39_a_place_is_taken_back_only_from_a_user_who_is_far_ahead() {
+        let (mut admission, limits) =
+            (Admission::default(), Limits { running: 5, ..Limits::default() });
+        for (query, user) in (0..).map(QueryId).zip([["bob"; 5].as_slice(), &["ann"; 2]].concat()) {
+            admission.enqueue(query, user.into());
+            admission.admit(&limits);
+        }
+        assert_eq!(admission.take_back(&limits, |_| false), None);
+        assert_eq!(admission.take_back(&limits, |_| true), Some(QueryId(4)));
+        assert_eq!(admission.admit(&limits), Some(QueryId(5)));
+        assert_eq!(admission.take_back(&limits, |_| true), None);
+        assert_eq!(admission.excess(&Limits { queued: 1, ..limits }), None);
     }
 
     #[test]

@@ -69,6 +69,10 @@ pub enum Action {
     Start {
         query: QueryId,
     },
+    /// It has lost its place to another user's query, and waits for its turn again.
+    Requeue {
+        query: QueryId,
+    },
     /// Make it durable after those before it, and answer with [`Event::Saved`].
     Save {
         query: QueryId,

@@ -346,6 +346,7 @@ impl Scheduler {
             run.look_for_files(cx);
         });
         self.displace_guests(actions);
+        self.even_out_admission(actions);
         self.admit_and_place(actions, usize::MAX);
         self.with_each_run(actions, Run::race_stragglers);
     }
@@ -388,6 +389,16 @@ impl Scheduler {
             self.with_run(query, actions, |run, cx| {
                 run.abandon(cx, attempt);
             });
+        }
+    }
+
+    /// Takes a place back from a user who has many, for a query that its trial has not finished.
+    fn even_out_admission(&mut self, actions: &mut Vec<Action>) {
+        let has_been_tried =
+            |query| self.running.get(&query).is_some_and(|it| it.trial <= Some(it.service));
+        if let Some(query) = self.admission.take_back(&self.limits, has_been_tried) {
+            actions.push(Action::Requeue { query });
+            self.with_run(query, actions, |run, _| run.trial = Some(run.service));
         }
     }
 

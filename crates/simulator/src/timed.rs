@@ -160,6 +160,7 @@ impl Cluster {
             }
             Action::Disconnect { .. }
             | Action::Start { .. }
+            | Action::Requeue { .. }
             | Action::Discard { .. }
             | Action::Retract { .. }
             | Action::Locate { .. } => {}

@@ -186,6 +186,7 @@ impl Actor {
                 self.links.remove(&worker).inspect(|(_, hang_up)| hang_up.abort());
             }
             Action::Start { query } => self.set_queued(query, false),
+            Action::Requeue { query } => self.set_queued(query, true),
             Action::Save { query, save } => self.save(query, save),
             Action::Collect { query, attempt, exchange, holder, rows, inline } => {
                 let Some(owned) = self.clients.get(&query).map(|it| it.owned.clone()) else {

@@ -103,6 +103,7 @@ impl Visit {
         let (logins, credentials) = (&self.server.engine.logins, Credentials::read(headers)?);
         // A session that was terminated is over, and the next call begins another.
         let present = self.guest.lock().clone().filter(|it| !it.activity.terminated.is_cancelled());
+        let is_new = present.is_none();
         let Login { identity, token } = match (&credentials, present) {
             (Credentials::Password { user, password }, _) => {
                 logins.check(self.peer, user, password).await?
@@ -127,6 +128,9 @@ impl Visit {
                 return Err(Error::new(SqlState::INVALID_AUTHORIZATION, message));
             }
         };
+        if is_new {
+            self.server.engine.await_room_for_a_session(&identity.name).await;
+        }
         let guest = self.guest_for(identity, credentials, headers).await?;
         guest.remember(&token);
         Ok((guest, token))

@@ -65,6 +65,7 @@ pub async fn run(
     Extension(Connection { scripts, .. }): Extension<Connection>,
     request: Request,
 ) -> Reply<Response> {
+    site.engine.await_room_for_a_session(&identity.name).await;
     let seat = site.engine.doors.seat(&identity)?;
     let settings = vec![("application_name".into(), "console".into())];
     let mut session = Session::new(site.engine, identity, settings)?;

@@ -4,9 +4,10 @@
 //! user's oldest query first. The seats that nobody needs are spread evenly, so that a new query
 //! seldom waits for a round.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use pivotwell_catalog::Roll;
+use pivotwell_protocol::QueryId;
 use pivotwell_scheduler::Elsewhere;
 
 /// The seats that are due to the coordinator `own`, and what the others have now.
@@ -18,25 +19,42 @@ pub fn share(roll: &Roll, own: u64, limit: usize) -> (usize, Elsewhere) {
     queries.sort_by_key(|query| (query.submitted_at, query.tenure.query));
     let mut counts = HashMap::<&str, usize>::new();
     let mut turns: Vec<_> = (queries.iter())
-        .map(|query| {
-            (*counts.entry(&query.user).and_modify(|it| *it += 1).or_default(), query.owner)
-        })
+        .map(|query| (*counts.entry(&query.user).and_modify(|it| *it += 1).or_default(), query))
         .collect();
     turns.sort_by_key(|&(turn, _)| turn);
-    let needed = turns.iter().take(limit).filter(|&&(_, owner)| owner == own).count();
+    let needed = turns.iter().take(limit).filter(|(_, query)| query.owner == own).count();
+    let next_turn = turns.iter().find(|(_, it)| it.owner != own && it.queued).map(|it| it.0);
     let place = alive.iter().position(|it| it.id == own).unwrap_or(0);
     let spare = (limit.saturating_sub(turns.len()) + place) / alive.len().max(1);
 
     let others = queries.iter().filter(|query| query.owner != own);
     let queued = others.clone().filter(|query| query.queued).count();
     let seats = alive.iter().filter(|it| it.id != own).map(|it| it.seats).sum();
-    (needed + spare, Elsewhere { seats, running: others.count() - queued, queued })
+    let running = others.count() - queued;
+    (needed + spare, Elsewhere { seats, running, queued, next_turn, ahead: BTreeMap::new() })
+}
+
+/// For each user, how many of their queries at other coordinators run, or have been queued for longer
+/// than any at `own`. Only those count that are `scheduled`, since no other ever takes a place.
+pub fn ahead(roll: &Roll, own: u64, scheduled: &HashSet<QueryId>) -> BTreeMap<String, usize> {
+    let mut queries: Vec<_> =
+        roll.queries.iter().filter(|query| scheduled.contains(&query.tenure.query)).collect();
+    queries.sort_by_key(|query| (query.submitted_at, query.tenure.query));
+    let (mut counts, mut waiting_here) = (BTreeMap::new(), HashSet::new());
+    for query in queries {
+        if query.owner == own {
+            waiting_here.extend(query.queued.then_some(&query.user));
+        } else if !query.queued || !waiting_here.contains(&query.user) {
+            *counts.entry(query.user.clone()).or_default() += 1;
+        }
+    }
+    counts
 }
 
 #[cfg(test)]
 mod tests {
     use pivotwell_catalog::{Coordinator, Unfinished};
-    use pivotwell_protocol::{QueryId, Tenure};
+    use pivotwell_protocol::Tenure;
 
     use super::*;
 

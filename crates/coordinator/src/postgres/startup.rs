@@ -97,6 +97,7 @@ pub async fn greet(caller: Caller, engine: &Arc<Engine>) -> Option<Arrival> {
         negotiate_version(minor_version, &parameters, &mut outbox);
         let logging_in = log_in(engine, peer, user(&parameters)?, &mut reader, &mut outbox);
         let identity = stranger.in_time(logging_in).await?;
+        engine.await_room_for_a_session(&identity.name).await;
         Ok((
             doors.seat(&identity)?,
             Session::new(engine.clone(), identity, settings(&parameters)?)?,

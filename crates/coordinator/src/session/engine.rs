@@ -81,6 +81,11 @@ impl Engine {
         })
     }
 
+    /// The sessions that would have a user refused may just have ended, or their coordinator.
+    pub async fn await_room_for_a_session(&self, user: &str) {
+        self.peers.await_news(|| self.quotas.is_full_by_hearsay(user)).await;
+    }
+
     pub fn catalog(&self) -> &Catalog {
         self.tables.catalog()
     }

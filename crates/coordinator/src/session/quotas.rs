@@ -1,7 +1,8 @@
-//! The limits of each user, and what each holds in this coordinator's memory.
+//! The limits of each user, and what each holds in the coordinators' memory.
 //!
 //! An administrator sets them with `ALTER USER name SET`, or for everybody with `ALTER USER ALL SET`.
-//! A request that would pass one fails, so only the user who has too much is ever refused.
+//! A request that would pass one fails, so only the user who has too much is ever refused. What a
+//! user holds at other coordinators counts as of their last news.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -10,6 +11,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use pivotwell_catalog::Users;
 use pivotwell_protocol::{Bytes, Error, Result, SqlState, UserLimits};
+use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::variables::duration;
@@ -53,6 +55,7 @@ pub struct Quotas {
     driver: Driver,
     settings: RwLock<Settings>,
     accounts: Mutex<HashMap<String, Weak<Account>>>,
+    elsewhere: Arc<RwLock<HashMap<String, Amounts>>>,
 }
 
 #[derive(Default)]
@@ -72,13 +75,24 @@ struct Profile {
 /// What one user's sessions hold.
 pub struct Account {
     pub meter: Meter,
+    user: String,
     held: Mutex<Amounts>,
+    elsewhere: Arc<RwLock<HashMap<String, Amounts>>>,
     incoming: Arc<Semaphore>,
     calls: Arc<Semaphore>,
 }
 
-#[derive(Clone, Copy, Default, derive_more::Add, derive_more::Sub)]
-struct Amounts {
+#[derive(
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Serialize,
+    Deserialize,
+    derive_more::Add,
+    derive_more::Sub
+)]
+pub struct Amounts {
     connections: u64,
     cursors: u64,
     prepared: u64,
@@ -93,7 +107,31 @@ pub struct Charge {
 
 impl Quotas {
     pub fn new(driver: Driver) -> Self {
-        Self { driver, settings: RwLock::default(), accounts: Mutex::default() }
+        let (settings, accounts, elsewhere) = Default::default();
+        Self { driver, settings, accounts, elsewhere }
+    }
+
+    /// What each user holds here.
+    pub fn held(&self) -> HashMap<String, Amounts> {
+        let accounts: Vec<_> = self.accounts.lock().values().filter_map(Weak::upgrade).collect();
+        accounts.iter().map(|it| (it.user.clone(), *it.held.lock())).collect()
+    }
+
+    /// Takes up all that the other coordinators say they hold.
+    pub fn note_elsewhere(&self, held: Vec<(String, Amounts)>) {
+        let mut sums = HashMap::<_, Amounts>::new();
+        for (user, amounts) in held {
+            sums.entry(user).and_modify(|sum| *sum = *sum + amounts).or_insert(amounts);
+        }
+        *self.elsewhere.write() = sums;
+    }
+
+    /// Whether one more session would be refused only for those at other coordinators.
+    pub fn is_full_by_hearsay(&self, user: &str) -> bool {
+        let elsewhere = self.elsewhere.read().get(user).map_or(0, |it| it.connections);
+        let here = || self.account(user).held.lock().connections;
+        elsewhere > 0
+            && (1..=elsewhere).contains(&self.limits(user).connections.saturating_sub(here()))
     }
 
     /// Takes up the settings in `users`, unless it has later ones.
@@ -137,7 +175,8 @@ impl Quotas {
             let [incoming, calls] =
                 [INCOMING_BYTES, MOST_CALLS].map(|it| Arc::new(Semaphore::new(it)));
             let (meter, held) = Default::default();
-            let account = Arc::new(Account { meter, held, incoming, calls });
+            let (name, elsewhere) = (user.into(), self.elsewhere.clone());
+            let account = Arc::new(Account { meter, user: name, held, elsewhere, incoming, calls });
             accounts.insert(user.into(), Arc::downgrade(&account));
             account
         })
@@ -163,6 +202,12 @@ impl Account {
         self.charge(Amounts { cursors: 1, bytes: bytes as u64, ..Amounts::default() }, limits)
     }
 
+    /// For an answer that comes from another coordinator, which may still be counting it.
+    pub fn charge_moved_cursor(self: &Arc<Self>, limits: &UserLimits) -> Result<Charge> {
+        let cursors = limits.cursors.saturating_add(self.elsewhere().cursors);
+        self.charge_cursor(0, &UserLimits { cursors, ..*limits })
+    }
+
     pub fn charge_prepared(self: &Arc<Self>, bytes: usize, limits: &UserLimits) -> Result<Charge> {
         self.charge(
             Amounts { prepared: 1, bytes: bytes as u64 + OVERHEAD_BYTES, ..Amounts::default() },
@@ -186,9 +231,14 @@ impl Account {
         self.calls.clone().try_acquire_owned().map_err(|_| unfinished(MOST_CALLS))
     }
 
+    fn elsewhere(&self) -> Amounts {
+        self.elsewhere.read().get(&self.user).copied().unwrap_or_default()
+    }
+
     fn charge(self: &Arc<Self>, amounts: Amounts, limits: &UserLimits) -> Result<Charge> {
+        let elsewhere = self.elsewhere();
         let mut held = self.held.lock();
-        let Amounts { connections, cursors, prepared, bytes } = *held + amounts;
+        let Amounts { connections, cursors, prepared, bytes } = *held + elsewhere + amounts;
         if amounts.connections > 0 && connections > limits.connections {
             return Err(exceeded("too many connections", limits.connections, "max_connections"));
         } else if amounts.cursors > 0 && cursors > limits.cursors {

@@ -50,7 +50,7 @@ impl Session {
             }
             engine.peers.check_fitness()?;
             let tenure = Tenure { query, epoch: found.takeovers };
-            let cursor = account.charge_cursor(0, &limits)?;
+            let cursor = account.charge_moved_cursor(&limits)?;
             interrupt.spend(engine.peers.age_of(query));
             Ok(Some((take_over(&engine, tenure, user.name, Some(from)).await?, cursor)))
         });

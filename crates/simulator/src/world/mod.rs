@@ -367,7 +367,7 @@ impl World {
                 self.send(worker, order);
             }
             Action::Disconnect { worker } => self.hang_up(worker),
-            Action::Start { .. } => {}
+            Action::Start { .. } | Action::Requeue { .. } => {}
             Action::Retract { .. } => return Err("rows were taken back from a client".into()),
             Action::Locate { .. } => return Err("a file was sought that no task had missed".into()),
             Action::Save { query, save } => {
