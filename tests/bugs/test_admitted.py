@@ -109,9 +109,7 @@ def test_c28_so_are_those_on_cursors_and_on_running_queries(tmp_path):
         wait_until(lambda: watcher.execute(states).fetchall()[1:2] == [("running",)], "its turn")
 
 
-@known_issue(
-    "some dozens of users whose tasks never end can keep another user waiting", strict=False
-)
+@pytest.mark.alone
 def test_c41_any_number_of_users_leave_room_for_a_lookup(tmp_path):
     with (
         test_stability.running(tmp_path, workers=1, slots=2, memory="1GiB") as cluster,
