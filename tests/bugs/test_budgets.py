@@ -121,12 +121,13 @@ def referee():
         "n % 5000",
         "md5((n % 70000)::text)",
         "(n % 9000)::text::char(6)",
+        "(n % 9000)::varchar(6)",
         "CASE WHEN n % 11 = 0 THEN 'NaN' ELSE n / 7::float8 END",
         "round(n % 4000 / 8.0, 3)",
         "n % 3000 * interval '7 hours'",
         "ARRAY[n % 50, nullif(n % 70, 3)]",
     ],
-    ids=["integer", "text", "character", "float", "numeric", "interval", "array"],
+    ids=["integer", "text", "character", "varchar", "float", "numeric", "interval", "array"],
 )
 @pytest.mark.parametrize("groups", ["", "GROUP BY ROLLUP (half)"], ids=["whole", "rollup"])
 def test_a23_a_group_need_not_fit_for_its_mode_or_a_discrete_percentile(
@@ -192,3 +193,11 @@ def test_c37_a_staged_scan_counts_what_it_spills(tmp_path):
         spilled = "SELECT bytes_spilled FROM system.queries WHERE sql = %s AND state = 'finished'"
         rows = wait_until(lambda: connection.execute(spilled, [sql]).fetchall(), "its record")
         assert rows[0][0] > 0
+
+
+def test_c42_distinct_texts_under_a_cube(tmp_path):
+    rows = "SELECT id, id * 8 / 300 AS day, repeat(md5(id::text), 8) AS s"
+    counts = "SELECT count(DISTINCT s) AS n FROM d GROUP BY CUBE (id, day, id % 2)"
+    with started(tmp_path, workers=3) as cluster, cluster.connect() as connection:
+        connection.execute(f"CREATE TABLE d AS {rows} FROM generate_series(1, 300000) g(id)")
+        assert connection.execute(f"SELECT sum(n) FROM ({counts}) q").fetchall() == [(2_400_000,)]

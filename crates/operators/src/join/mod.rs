@@ -31,7 +31,7 @@ mod spill;
 mod table;
 
 pub(crate) use batches::shed_strings;
-pub use batches::{compact, widest_row};
+pub use batches::{Coalescer, compact, widest_row};
 pub use exec::{BuildSide, JoinCounters, JoinExec, MarkSink};
 pub use multiway::{Chain, MultiwayExec};
 pub(crate) use slots::prefetch;

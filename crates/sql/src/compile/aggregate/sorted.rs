@@ -38,7 +38,7 @@ use pivotwell_dialect::{Collector, Fold, size};
 use pivotwell_operators::batch::{batch_of, cast_strictly};
 use pivotwell_operators::exec::{Batches, Exec, Plan};
 use pivotwell_operators::handover::feed;
-use pivotwell_operators::join::widest_row;
+use pivotwell_operators::join::{Coalescer, widest_row};
 use pivotwell_operators::pace::Pace;
 
 use crate::compile::guard;
@@ -117,14 +117,17 @@ impl Shape {
         // The sort counts its batches in rows, so the widest must be known before it starts.
         let mut tape = Tape::new(self.parts.clone(), &context);
         let (mut widest, mut pace) = (0, Pace::new());
+        // A tiny batch takes many times the memory of its rows, and nobody reserves that.
+        let mut short = Coalescer::new(MOST_BATCH_ROWS, size::batch_limit() / 4);
         while let Some(states) = input.try_next().await? {
             self.take_apart(&states, |parts| {
                 widest = widest.max(widest_row(&parts));
-                tape.push(parts)
+                short.push(parts)?.map_or(Ok(()), |parts| tape.push(parts))
             })?;
             pace.tick().await;
         }
         drop(input);
+        short.flush()?.map_or(Ok(()), |parts| tape.push(parts))?;
         let batch_rows = size::rows_that_fit(widest).min(MOST_BATCH_ROWS);
         let options = context.session_config().clone().with_batch_size(batch_rows);
         let own = TaskContext::default().with_runtime(context.runtime_env());

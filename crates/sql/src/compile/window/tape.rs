@@ -13,12 +13,14 @@ use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
 use futures::{StreamExt, TryStreamExt, stream};
 use pivotwell_operators::exchange::compact_bytes;
 use pivotwell_operators::exec::Batches;
+use pivotwell_operators::join::compact;
 use pivotwell_operators::pace::Pace;
 
 use super::frames::Partition;
 
 /// A file is read whole to be reversed, so it is small.
 const SEGMENT_BYTES: usize = 2 << 20;
+const BYTES_AN_ARRAY: usize = 256;
 
 /// Clones share the files, which go with the last of them.
 #[derive(Clone)]
@@ -52,7 +54,10 @@ impl Tape {
 
     pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
         self.rows += batch.num_rows();
-        self.unwritten_bytes += compact_bytes(&batch) + batch.num_rows();
+        // A few rows can keep large buffers alive, and each array weighs something even when empty.
+        let batch = compact(&batch)?;
+        let arrays = batch.num_columns() * BYTES_AN_ARRAY;
+        self.unwritten_bytes += compact_bytes(&batch) + batch.num_rows() + arrays;
         self.unwritten.push(batch);
         if self.unwritten_bytes >= SEGMENT_BYTES { self.write() } else { Ok(()) }
     }
