@@ -201,3 +201,44 @@ def test_c42_distinct_texts_under_a_cube(tmp_path):
     with started(tmp_path, workers=3) as cluster, cluster.connect() as connection:
         connection.execute(f"CREATE TABLE d AS {rows} FROM generate_series(1, 300000) g(id)")
         assert connection.execute(f"SELECT sum(n) FROM ({counts}) q").fetchall() == [(2_400_000,)]
+
+
+FEW_WIDE = """(SELECT id, id / 3000 AS p, id / 7 AS tiny, (id % 10)::numeric / 4 AS n,
+    CASE WHEN id % 3000 = 7 THEN repeat('w', 40000) WHEN id % 5 > 0 THEN (id % 97)::text END AS s
+    FROM generate_series(0, 5999) g(id)) t"""
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "max(s) OVER (PARTITION BY p ORDER BY id)",
+        "max(s) OVER (ORDER BY id DESC ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING)",
+        "nth_value(s, 8) OVER (PARTITION BY p ORDER BY id)",
+        "first_value(ARRAY[s]) OVER (PARTITION BY p ORDER BY s DESC NULLS LAST, id)",
+        "string_agg(s, ',') OVER (PARTITION BY p ORDER BY id)",
+        "array_agg(s) FILTER (WHERE id % 2 = 1) OVER (ORDER BY id RANGE 2000 PRECEDING)",
+        "array_agg(id) OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
+        "array_agg(s) OVER (PARTITION BY tiny ORDER BY id)",
+        "array_agg(n) FILTER (WHERE id % 9 = 8) OVER (ORDER BY id GROUPS 3000 PRECEDING)",
+    ],
+)
+def test_c43_the_results_of_a_window_need_not_fit_together(small, referee, call):
+    rows = f"SELECT id, {call} AS m, lag(id) OVER (PARTITION BY p ORDER BY id) AS l FROM {FEW_WIDE}"
+    sql = f"SELECT id, l, md5(m::text) FROM ({rows}) q ORDER BY id"
+    assert outcome(small, sql) == referee.execute(sql).fetchall()
+
+
+def test_c43_nor_those_of_a_partition_on_disk(small):
+    rows = "SELECT id, repeat(md5(id::text), 60) AS pad FROM generate_series(1, 20000) g(id)"
+    lists = f"SELECT id, pad, array_agg(id) FILTER (WHERE id % 4 = 0) OVER () AS l FROM ({rows}) t"
+    sql = f"SELECT sum(cardinality(l)), count(DISTINCT md5(pad)) FROM ({lists}) q"
+    assert outcome(small, sql) == [(100_000_000, 20_000)]
+
+
+@pytest.mark.parametrize("value", ["ARRAY[pad]", "ROW(i, pad)", "('\"' || pad || '\"')::jsonb"])
+def test_c44_a_window_that_streams_lets_go_of_the_texts_inside_other_values(small, value):
+    rows = "SELECT i, repeat(md5(i::text), 32) AS pad FROM generate_series(1, 150000) g(i)"
+    values = f"SELECT i, {value} AS m FROM ({rows}) r"
+    lags = f"SELECT m, lag(m) OVER (ORDER BY i) AS before FROM ({values}) t"
+    sql = f"SELECT count(*) FROM ({lags}) q WHERE m::text <> before::text"
+    assert outcome(small, sql) == [(149_999,)]

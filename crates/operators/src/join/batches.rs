@@ -13,7 +13,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Result;
 
 use super::NO_ROW;
-use crate::batch::batch_of;
+use crate::batch::{batch_of, change_deeply};
 use crate::pace::Pace;
 
 /// The join makes no batch larger than about this, unless a single row is.
@@ -160,7 +160,8 @@ pub fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
             return Ok(column);
         }
         // Concatenating a single array would not copy it.
-        Ok(concat(&[&column, &new_empty_array(column.data_type())])?)
+        let copy = concat(&[&column, &new_empty_array(column.data_type())])?;
+        change_deeply(&copy, &|part| Ok(shed_strings(part, 1.1)))
     };
     let columns = batch.columns().iter().map(compact).collect::<Result<_>>()?;
     Ok(batch_of(batch.schema(), columns, batch.num_rows())?)

@@ -2,7 +2,8 @@
 //!
 //! Ranks are counted as the rows go by. Other calls that look only a few rows ahead stream through
 //! DataFusion's bounded operator. The rest are evaluated a partition at a time: in memory if it
-//! fits, and else from a tape on disk.
+//! fits, and else from a tape on disk. Results can be far larger than the rows, and are then made
+//! in pieces.
 
 mod frames;
 mod giant;
@@ -15,7 +16,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::{concat, concat_batches, partition};
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue, internal_err, not_impl_err};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -30,10 +31,13 @@ use datafusion::physical_plan::{InputOrderMode, WindowExpr};
 use datafusion::physical_planner::is_window_frame_bound_valid;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use pivotwell_dialect::size;
 use pivotwell_operators::exchange::compact_bytes;
 use pivotwell_operators::exec::{Batches, Exec};
+use pivotwell_operators::join::widest_row;
 use pivotwell_protocol::{ColumnId, Window};
 
+use self::frames::Column;
 pub(super) use self::frames::Partition;
 use self::places::has_range_offset;
 pub(super) use self::tape::Tape;
@@ -92,14 +96,18 @@ pub(super) fn append_calls(
 /// DataFusion's bounded operator appends each batch to the rows that it has kept. With views, that
 /// would keep the strings of every earlier batch alive.
 fn without_views(schema: &Schema) -> SchemaRef {
-    let fields = schema.fields().iter().map(|field| {
-        field.as_ref().clone().with_data_type(match field.data_type() {
-            DataType::Utf8View => DataType::LargeUtf8,
-            DataType::BinaryView => DataType::LargeBinary,
+    fn with_offsets(field: &FieldRef) -> FieldRef {
+        use DataType::*;
+        Arc::new(field.as_ref().clone().with_data_type(match field.data_type() {
+            Utf8View => LargeUtf8,
+            BinaryView => LargeBinary,
+            List(item) => List(with_offsets(item)),
+            LargeList(item) => LargeList(with_offsets(item)),
+            Struct(fields) => Struct(fields.iter().map(with_offsets).collect()),
             other => other.clone(),
-        })
-    });
-    Arc::new(Schema::new(fields.collect_vec()))
+        }))
+    }
+    Arc::new(Schema::new(schema.fields().iter().map(with_offsets).collect_vec()))
 }
 
 fn streaming(calls: Vec<Arc<dyn WindowExpr>>, input: Plan) -> Result<Plan> {
@@ -156,12 +164,10 @@ impl Call {
         };
         let input = without_views(written);
         let restore = |part: Expr| {
-            let field = part.try_as_col().and_then(|it| written.field_with_name(&it.name).ok());
-            Ok(match field.map(|field| field.data_type()) {
-                Some(view @ (DataType::Utf8View | DataType::BinaryView)) => {
-                    Transformed::yes(cast(part, view.clone()))
-                }
-                _ => Transformed::no(part),
+            let at = part.try_as_col().and_then(|it| written.index_of(&it.name).ok());
+            Ok(match at.filter(|&at| written.field(at) != input.field(at)) {
+                Some(at) => Transformed::yes(cast(part, written.field(at).data_type().clone())),
+                None => Transformed::no(part),
             })
         };
         for read in call.params.args.iter_mut().chain(call.params.filter.as_deref_mut()) {
@@ -237,16 +243,52 @@ impl Call {
         if !(is_ours && self.reads_frame() || self.searches()) {
             return self.expr.evaluate(partition);
         }
-        let mut results = frames::evaluate(self, partition, memory.new_empty())?;
-        let results = results.next().now_or_never().flatten();
-        results.unwrap_or_else(|| internal_err!("a partition in memory has no results"))
+        let pieces = frames::evaluate(self, partition, memory.new_empty())?.try_collect();
+        let pieces: Vec<_> = (pieces.now_or_never())
+            .unwrap_or_else(|| internal_err!("a partition in memory has no results"))?;
+        Ok(concat(&pieces.iter().map(AsRef::as_ref).collect_vec())?)
+    }
+
+    /// The same, in pieces that each fit a batch.
+    fn evaluate_in_pieces(
+        &self,
+        partition: &RecordBatch,
+        memory: &MemoryReservation,
+    ) -> Result<Column> {
+        match self.may_grow()? {
+            true => frames::evaluate(self, partition, memory.new_empty()),
+            false => Ok(stream::iter([self.evaluate(partition, memory)]).boxed()),
+        }
+    }
+
+    /// Whether its results can weigh more than its arguments, by repeating large values.
+    fn may_grow(&self) -> Result<bool> {
+        let result = self.expr.field()?;
+        let is_fixed =
+            result.data_type().is_primitive() || result.data_type() == &DataType::Boolean;
+        Ok(!is_fixed && (self.reads_frame() || self.searches()))
+    }
+
+    /// About the most that its results for these partitions of `rows` weigh, if they may grow.
+    fn result_bytes(&self, rows: &RecordBatch, partitions: &[Range<usize>]) -> Result<usize> {
+        if !self.may_grow()? {
+            return Ok(0);
+        }
+        let values = self.expr.evaluate_args(rows)?.into_iter().map(|array| ("", array));
+        let widest = widest_row(&RecordBatch::try_from_iter(values)?);
+        let copies = |at: &Range<usize>| at.len() * if self.gathers() { at.len() } else { 1 };
+        Ok(widest.saturating_mul(partitions.iter().map(copies).sum()))
+    }
+
+    /// Whether its result has all the values of the frame.
+    fn gathers(&self) -> bool {
+        ["array_agg", "string_agg"].contains(&self.function.as_str())
     }
 
     /// Whether each row's result may hold the values of all rows.
     fn is_quadratic(&self) -> bool {
         let frame = self.expr.get_window_frame();
-        ["array_agg", "string_agg"].contains(&self.function.as_str())
-            && (frame.start_bound.is_unbounded() || frame.end_bound.is_unbounded())
+        self.gathers() && (frame.start_bound.is_unbounded() || frame.end_bound.is_unbounded())
     }
 }
 
@@ -366,32 +408,39 @@ impl Partitions {
         small.extend(whole.filter(|whole| whole.num_rows() > 0));
         let Some(schema) = small.first().map(RecordBatch::schema) else { return Ok(large) };
         let rows = concat_batches(&schema, &std::mem::take(&mut small))?;
-        Ok(large.chain(stream::iter([self.evaluate(rows)])).boxed())
+        Ok(large.chain(self.evaluate(rows)?).boxed())
     }
 
-    fn evaluate(&self, rows: RecordBatch) -> Result<RecordBatch> {
+    fn evaluate(&self, rows: RecordBatch) -> Result<Batches> {
         let stretches = self.boundaries.within(&rows)?;
+        let mut bytes = 0_usize;
+        for call in self.calls.iter() {
+            bytes = bytes.saturating_add(call.result_bytes(&rows, &stretches)?);
+        }
         let partitions = stretches.iter().map(|at| rows.slice(at.start, at.len())).collect_vec();
+        // Results are made as scalars, and then copied.
+        if bytes > size::batch_limit()
+            && self.reservation.try_grow(bytes.saturating_mul(2)).is_err()
+        {
+            return Ok(self.evaluate_in_pieces(partitions));
+        }
         let mut columns = rows.columns().to_vec();
         for call in self.calls.iter() {
-            if call.is_quadratic() {
-                self.reserve_square(call, &partitions)?;
-            }
             let results =
                 partitions.iter().map(|partition| call.evaluate(partition, &self.reservation));
             let results = results.collect::<Result<Vec<_>>>()?;
             columns.push(concat(&results.iter().map(AsRef::as_ref).collect_vec())?);
         }
-        Ok(RecordBatch::try_new(self.output.clone(), columns)?)
+        Ok(stream::iter([Ok(RecordBatch::try_new(self.output.clone(), columns)?)]).boxed())
     }
 
-    fn reserve_square(&self, call: &Call, partitions: &[RecordBatch]) -> Result<()> {
-        let mut bytes = 0usize;
-        for partition in partitions {
-            let values = call.expr.evaluate_args(partition)?.into_iter().map(|array| ("", array));
-            let values = compact_bytes(&RecordBatch::try_from_iter(values)?);
-            bytes = bytes.saturating_add(values.saturating_mul(2 * partition.num_rows()));
-        }
-        self.reservation.try_grow(bytes)
+    fn evaluate_in_pieces(&self, partitions: Vec<RecordBatch>) -> Batches {
+        let (calls, output) = (self.calls.clone(), self.output.clone());
+        let memory = self.reservation.new_empty();
+        let one = move |rows: RecordBatch| -> Result<_> {
+            let columns = calls.iter().map(|call| call.evaluate_in_pieces(&rows, &memory));
+            Ok(giant::beside(rows.read(), columns.try_collect()?, output.clone()))
+        };
+        stream::iter(partitions).map(one).try_flatten().boxed()
     }
 }

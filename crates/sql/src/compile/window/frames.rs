@@ -4,6 +4,7 @@
 //! so has whatever needs the values at an edge. The edges count only rows that matter to the call:
 //! those that pass its `FILTER`, or that have a value under `IGNORE NULLS`.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use datafusion::logical_expr::{Accumulator, WindowFrame, WindowFrameBound, Windo
 use datafusion::physical_expr::window::{PlainAggregateWindowExpr, SlidingAggregateWindowExpr};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
+use pivotwell_dialect::size;
 use pivotwell_operators::exec::Batches;
 use pivotwell_operators::join::compact;
 
@@ -57,7 +59,8 @@ pub(super) fn evaluate(
         is_end,
     };
     let (start, end) = (edge(&frame.start_bound, false), edge(&frame.end_bound, true));
-    let frames = Frames { rows: partition.read(), start, end, function, last: None };
+    let (ahead, last) = Default::default();
+    let frames = Frames { rows: partition.read(), start, end, function, ahead, last };
     let next = |mut own: Frames| async { Result::<_>::Ok(own.next().await?.map(|it| (it, own))) };
     Ok(stream::try_unfold(frames, next).boxed())
 }
@@ -67,24 +70,34 @@ struct Frames {
     start: Edge,
     end: Edge,
     function: Function,
-    /// The frame and the result of the row before the next batch.
+    /// The frames of the rows that have been read and have no result yet.
+    ahead: VecDeque<Range<usize>>,
+    /// The frame and the result of the row before those.
     last: Option<(Range<usize>, ScalarValue)>,
 }
 
 impl Frames {
+    /// The results for the next batch, or for as many of its rows as fit a batch themselves.
     async fn next(&mut self) -> Result<Option<ArrayRef>> {
-        let Some(batch) = self.rows.try_next().await? else { return Ok(None) };
-        let (starts, ends) = (self.start.next(&batch).await?, self.end.next(&batch).await?);
-        drop(batch);
+        if self.ahead.is_empty() {
+            let Some(batch) = self.rows.try_next().await? else { return Ok(None) };
+            let (starts, ends) = (self.start.next(&batch).await?, self.end.next(&batch).await?);
+            self.ahead.extend(starts.into_iter().zip(ends).map(|(start, end)| start.min(end)..end));
+        }
         let (mut previous, result) = self.last.take().unzip();
-        let (mut results, mut picks) = (Vec::from_iter(result), Vec::with_capacity(starts.len()));
-        for (start, end) in starts.into_iter().zip(ends) {
-            let frame = start.min(end)..end;
+        let (mut results, mut picks) = (Vec::from_iter(result), Vec::new());
+        let (mut bytes, mut result_bytes) = (0, results.first().map_or(0, ScalarValue::size));
+        while bytes <= size::batch_limit() / 2
+            && let Some(frame) = self.ahead.pop_front()
+        {
             if previous.as_ref() != Some(&frame) {
-                results.push(self.function.over(frame.clone()).await?);
-                previous = Some(frame);
+                // A nested value would keep the buffers of all the rows that it came from.
+                let result = self.function.over(frame.clone()).await?.compacted();
+                (result_bytes, previous) = (result.size(), Some(frame));
+                results.push(result);
             }
             picks.push(results.len() as u32 - 1);
+            bytes += result_bytes;
         }
         self.last = previous.zip(results.last().cloned());
         Ok(Some(take(&ScalarValue::iter_to_array(results)?, &UInt32Array::from(picks), None)?))

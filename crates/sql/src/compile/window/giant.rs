@@ -6,10 +6,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, RecordBatch, UInt64Array};
-use arrow::compute::concat;
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StructArray, UInt64Array};
 use arrow::datatypes::{Schema, SchemaRef};
-use datafusion::common::{Result, internal_datafusion_err, resources_err};
+use datafusion::common::{Result, internal_err};
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
@@ -25,51 +24,42 @@ use super::tape::Tape;
 use super::{Call, streaming};
 
 pub(super) fn evaluate(calls: &[Call], tape: Tape, output: SchemaRef) -> Result<Batches> {
-    let columns = calls.iter().map(|call| Ok((column(call, &tape)?, None)));
-    let state = (tape.read(), columns.collect::<Result<Vec<_>>>()?, output);
-    let next = |(mut rows, mut columns, output): (Batches, Vec<_>, SchemaRef)| async move {
-        let Some(batch) = rows.try_next().await? else { return Ok(None) };
-        let mut all = batch.columns().to_vec();
-        for (column, unused) in &mut columns {
-            all.push(next_results(column, unused, batch.num_rows()).await?);
-        }
-        Ok(Some((RecordBatch::try_new(output.clone(), all)?, (rows, columns, output))))
-    };
-    Ok(stream::try_unfold(state, next).boxed())
+    let columns = calls.iter().map(|call| column(call, &tape)).try_collect()?;
+    Ok(beside(tape.read(), columns, output))
 }
 
-async fn next_results(
-    column: &mut Column,
-    unused: &mut Option<ArrayRef>,
-    mut rows: usize,
-) -> Result<ArrayRef> {
-    let mut pieces = Vec::new();
-    while rows > 0 {
-        let piece = match unused.take() {
-            Some(piece) => Some(piece),
-            None => column.try_next().await?,
-        };
-        let piece =
-            piece.ok_or_else(|| internal_datafusion_err!("a window has too few results"))?;
-        let used = rows.min(piece.len());
-        *unused = (used < piece.len()).then(|| piece.slice(used, piece.len() - used));
-        pieces.push(piece.slice(0, used));
-        rows -= used;
-    }
-    Ok(concat(&pieces.iter().map(AsRef::as_ref).collect_vec())?)
+/// `rows` with their results, in batches that are no longer than any column's pieces.
+pub(super) fn beside(rows: Batches, columns: Vec<Column>, output: SchemaRef) -> Batches {
+    let own = rows.map_ok(|batch| Arc::new(StructArray::from(batch)) as ArrayRef).boxed();
+    let columns = [own].into_iter().chain(columns).map(|column| (column, None)).collect_vec();
+    let next = |(mut columns, output): (Vec<(Column, Option<ArrayRef>)>, SchemaRef)| async move {
+        let mut pieces = Vec::new();
+        for (column, unused) in &mut columns {
+            while unused.as_ref().is_none_or(|it| it.is_empty()) {
+                *unused = match column.try_next().await? {
+                    None if pieces.is_empty() => return Ok(None),
+                    None => return internal_err!("a window has too few results"),
+                    piece => piece,
+                };
+            }
+            pieces.extend(unused.take());
+        }
+        let rows = pieces.iter().map(|it| it.len()).min().unwrap_or_default();
+        for ((_, unused), piece) in columns.iter_mut().zip(&mut pieces) {
+            *unused = Some(piece.slice(rows, piece.len() - rows));
+            *piece = piece.slice(0, rows);
+        }
+        let all = [pieces[0].as_struct().columns(), &pieces[1..]].concat();
+        Ok(Some((RecordBatch::try_new(output.clone(), all)?, (columns, output))))
+    };
+    stream::try_unfold((columns, output), next).boxed()
 }
 
 fn column(call: &Call, tape: &Tape) -> Result<Column> {
     let frame = call.expr.get_window_frame();
     let shrinks = frame.end_bound.is_unbounded() && !frame.start_bound.is_unbounded();
-    match call
-        .expr
-        .get_reverse_expr()
-        .filter(|_| shrinks && call.is_aggregate && !can_fall(&frame.start_bound))
-    {
-        _ if call.is_quadratic() => {
-            resources_err!("{} over a partition of {} rows", call.function, tape.rows)
-        }
+    let may_reverse = call.is_aggregate && !call.gathers() && !can_fall(&frame.start_bound);
+    match call.expr.get_reverse_expr().filter(|_| shrinks && may_reverse) {
         Some(expr) => {
             let reversed = Call { expr, ..call.clone() };
             Ok(backwards(reversed, tape.reversed()).try_flatten_stream().boxed())
