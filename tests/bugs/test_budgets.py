@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+from collections import Counter
 
 import psycopg
 import pyarrow as pa
@@ -242,3 +243,46 @@ def test_c44_a_window_that_streams_lets_go_of_the_texts_inside_other_values(smal
     lags = f"SELECT m, lag(m) OVER (ORDER BY i) AS before FROM ({values}) t"
     sql = f"SELECT count(*) FROM ({lags}) q WHERE m::text <> before::text"
     assert outcome(small, sql) == [(149_999,)]
+
+
+LONG_LIST = """(SELECT array_agg(g) AS a, string_agg(g::text, ',') AS s
+    FROM generate_series(1, 20000) g) t"""
+
+
+@pytest.mark.parametrize(
+    ("item", "rows"),
+    [
+        ("u", ", unnest(a) u"),
+        ("n", ", unnest(a) WITH ORDINALITY x(u, n)"),
+        ("u", "LEFT JOIN LATERAL unnest(a) u ON true"),
+        ("u", "JOIN LATERAL (SELECT -v AS u FROM unnest(a) v WHERE v > 0) x ON u < 0"),
+        ("a[n]", ", generate_subscripts(a, 1) n"),
+        ("u::int", ", regexp_split_to_table(s, ',') u"),
+    ],
+)
+def test_c45_the_items_of_one_long_list(small, item, rows):
+    assert outcome(small, f"SELECT abs(sum({item})) FROM {LONG_LIST} {rows}") == [(200_010_000,)]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT k, u, v FROM t, unnest(a, b) x(u, v)",
+        "SELECT k, u, n FROM t LEFT JOIN LATERAL unnest(a) WITH ORDINALITY x(u, n) ON true",
+        "SELECT k, u, v FROM t LEFT JOIN LATERAL unnest(a, b) x(u, v) ON true",
+        "SELECT k, u FROM t LEFT JOIN LATERAL (SELECT unnest(a) IS NULL AS u) x ON true",
+        "SELECT k, u, w FROM t LEFT JOIN LATERAL (SELECT unnest(a) AS u, k AS w) x ON true",
+        "SELECT k, u FROM t LEFT JOIN LATERAL unnest(a) u ON u > k",
+        "SELECT k, u, v FROM t, unnest(a) u, generate_series(1, u) v WHERE v > k",
+        "SELECT k, u, n FROM t, LATERAL (SELECT u, unnest(b) AS n FROM unnest(a) u WHERE u > 1) x",
+        "SELECT k, (SELECT sum(u + v) FROM unnest(a) u, generate_series(u, k) v) FROM t",
+        "SELECT q, u FROM (SELECT 6 / (k - 2) AS q, a FROM t) s, unnest(a) u",
+        "SELECT q, u FROM (SELECT 6 / (k - 1) AS q, a FROM t) s, unnest(a) u WHERE u > 3",
+        "SELECT k, u FROM t, unnest(ARRAY[6 / (k - 2)]) u WHERE k <> 2",
+    ],
+)
+def test_c45_short_ones_are_as_in_postgresql(roomy, referee, sql):
+    rows = """(1, ARRAY[1, NULL, 3], ARRAY['x']), (2, '{}', '{y,z}'), (3, NULL, NULL),
+        (4, '{2,5}', '{}'), (4, '{2,5}', '{}'), (5, '{}', NULL)"""
+    sql = f"WITH t(k, a, b) AS (VALUES {rows}) {sql}"
+    assert Counter(outcome(roomy, sql)) == Counter(referee.execute(sql).fetchall())

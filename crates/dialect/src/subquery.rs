@@ -3,6 +3,7 @@
 //! [`lift`] rewrites a correlated subquery as an uncorrelated plan plus join conditions. [`scalar`]
 //! and [`quantified`] join that to the outer rows. Neither ever adds or repeats an outer row.
 
+mod items;
 mod lift;
 mod quantified;
 mod scalar;
@@ -321,8 +322,15 @@ impl Unnester {
             return not_impl_err!("the join of a LATERAL reference must be INNER or LEFT");
         }
         let mut outer = Outer::new(left);
+        let is_always = condition.as_ref().is_none_or(|on| *on == datafusion::prelude::lit(true));
+        if (kind == Inner || kind == Left && is_always)
+            && let Some(rows) = self.lateral_items(&outer, &right, kind == Left)?
+        {
+            let condition = condition.filter(|_| !is_always).map(|it| outer.resolve(it));
+            return Ok(filter(rows, condition.transpose()?.into_iter().collect()));
+        }
         self.identify(&mut outer, &right)?;
-        if condition.as_ref().is_none_or(|on| *on == datafusion::prelude::lit(true))
+        if is_always
             && matches!(kind, Inner | Left)
             && let Some(values) = self.lateral_row(&mut outer, &right)?
         {

@@ -17,6 +17,7 @@ mod sink;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod unnest;
 mod wide_sort;
 mod window;
 mod write;

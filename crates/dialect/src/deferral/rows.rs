@@ -1,4 +1,4 @@
-//! Sorts, limits and `unnest`. Errors pass them only where rows are hidden or may not be asked for.
+//! Sorts, limits and `unnest`. Errors pass the first two only where rows are hidden or may not be asked for.
 
 use std::sync::Arc;
 
@@ -88,14 +88,16 @@ impl Deferral {
         Ok(Deferred { plan: refresh(LogicalPlan::Sort(node))?, ..input })
     }
 
-    /// A list that has failed yields one row, which has its error.
+    /// It drops the rows of empty lists, as a test does. A list that has failed yields one row, which
+    /// has its error.
     pub(super) fn unnest(&mut self, mut node: Unnest, place: &Place) -> Result<Deferred> {
-        if !place.defers_rows || node.list_type_columns.iter().any(|(_, list)| list.depth > 1) {
+        if node.list_type_columns.iter().any(|(_, list)| list.depth > 1) {
             return self.closed(LogicalPlan::Unnest(node), &place.anew());
         }
         let own = columns(node.input.schema());
         let sources: Vec<_> = node.dependency_indices.iter().map(|&at| own[at].clone()).collect();
-        let mut below = Place { is_ordered: false, ..place.below(&node.schema, &sources) };
+        let mut below = place.below(&node.schema, &sources).below_test();
+        below.needed.extend(node.exec_columns.iter().filter(|_| !below.defers_rows).cloned());
         below.used.iter_mut().for_each(|used| used.extend(node.exec_columns.iter().cloned()));
         let mut input = self.node(take(node.input), &below)?;
 
@@ -113,7 +115,8 @@ impl Deferral {
         let lists = input.values.iter().filter(|(own, _)| node.exec_columns.contains(own));
         input.rows.extend(lists.map(|(_, error)| error.clone()));
         node.input = Arc::new(project(input.plan, values)?);
-        Ok(Deferred { plan: refresh(LogicalPlan::Unnest(node))?, ..input })
+        let items = Deferred { plan: refresh(LogicalPlan::Unnest(node))?, ..input };
+        Ok(if place.defers_rows { items } else { items.raise_rows() })
     }
 }
 

@@ -3,24 +3,23 @@
 use std::sync::Arc;
 
 use arrow::compute::SortOptions;
-use datafusion::common::{Result, ScalarValue, UnnestOptions};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_expr::expressions::lit;
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
-use datafusion::physical_plan::unnest::{ListUnnest, UnnestExec};
 use futures::StreamExt;
 use itertools::Itertools;
 use pivotwell_operators::exec::Exec;
 use pivotwell_operators::shortlist::Shortlister;
 use pivotwell_operators::sort::sorted;
-use pivotwell_protocol::{ColumnId, Operator, Shortlist, SortKey, UnnestList, Value};
+use pivotwell_protocol::{ColumnId, Operator, Shortlist, SortKey, Value};
 
 use super::project::ProjectExec;
 use super::stream::StreamExec;
-use super::{Plan, Thrift, aggregate, column, columns_of, position, wide_sort, window};
+use super::{Plan, Thrift, aggregate, column, position, unnest, wide_sort, window};
 use crate::program::Program;
 
 /// Above this many batches, sorting everything and spilling beats a heap, which cannot spill.
@@ -50,7 +49,7 @@ pub(super) fn apply(
         Operator::Sort { keys, fetch } => sort(keys, *fetch, input, batch_rows, thrift),
         Operator::Limit { skip, fetch } => Ok(limit(*skip, *fetch, input)),
         Operator::Unnest { lists, preserve_nulls } => {
-            unnest(program, lists, *preserve_nulls, input)
+            unnest::unnest(program, lists, *preserve_nulls, input)
         }
     }
 }
@@ -122,24 +121,4 @@ fn limit(skip: u64, fetch: Option<u64>, input: Plan) -> Plan {
         return input;
     }
     Arc::new(GlobalLimitExec::new(input, skip as usize, fetch.map(|rows| rows as usize)))
-}
-
-fn unnest(
-    program: &Program,
-    lists: &[UnnestList],
-    preserve_nulls: bool,
-    input: Plan,
-) -> Result<Plan> {
-    let schema = input.schema();
-    let mut columns = Vec::new();
-    for id in columns_of(&schema)? {
-        let elements = lists.iter().filter(|list| list.list == id).map(|list| list.element);
-        columns.extend(elements.pad_using(1, |_| id));
-    }
-    let lists = lists.iter().map(|list| {
-        Ok(ListUnnest { index_in_input_schema: position(&schema, list.list)?, depth: list.depth })
-    });
-    let lists = lists.collect::<Result<_>>()?;
-    let options = UnnestOptions::new().with_preserve_nulls(preserve_nulls);
-    Ok(Arc::new(UnnestExec::new(input, lists, Vec::new(), program.schema(&columns)?, options)?))
 }
