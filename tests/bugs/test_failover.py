@@ -8,7 +8,7 @@ import pyarrow
 import pyarrow.flight
 import pytest
 
-from harness import flight
+from harness import disks, flight
 from harness.cluster import Cluster, Node, wait_until
 from harness.postgres import Postgres
 from tests.bugs.test_storage import run
@@ -121,3 +121,62 @@ def test_s23_a_rollback_after_a_commit_that_is_in_doubt_does_not_report_success(
         postgres.start()
         with pytest.raises(psycopg.errors.TransactionResolutionUnknown):
             connection.execute("ROLLBACK")
+
+
+def ask(cluster: Cluster, node: Node, sql: str) -> list[tuple] | str | None:
+    """Its rows, or else its SQLSTATE."""
+    try:
+        with cluster.connect(node) as connection:
+            cursor = connection.execute(sql)
+            return cursor.fetchall() if cursor.description else []
+    except psycopg.Error as error:
+        return error.sqlstate
+
+
+@pytest.mark.parametrize("then", ["ACCEPT", "RECOVER"])
+def test_s39_a_coordinator_that_sleeps_through_a_loss_keeps_nothing_of_it(tmp_path, then):
+    """By the time that it wakes, every counter is past what it had seen."""
+
+    def look(at: Node) -> list:
+        return [ask(cluster, at, f"SELECT n FROM {it} ORDER BY n") for it in ["t", "lost", "kept"]]
+
+    with started(tmp_path) as (cluster, postgres):
+        awake, asleep = cluster.coordinators
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        postgres.lag()
+        run(cluster, "CREATE TABLE lost AS SELECT 111 AS n; INSERT INTO t VALUES (2)")
+        assert look(asleep) == look(awake)
+        asleep.pause()
+        postgres.fail_over()
+        wait_until(lambda: ask(cluster, awake, "SELECT * FROM t") == "55000", "a refusal")
+        run(cluster, f"ALTER SYSTEM {then} CATALOG")
+        run(cluster, "CREATE TABLE kept AS SELECT 222 AS n")
+        for n in range(3, 7):
+            run(cluster, f"INSERT INTO t VALUES ({n})")
+        asleep.resume()
+        await_service(cluster, asleep)
+        assert look(asleep) == look(awake)
+
+
+def test_s39_a_failover_that_loses_only_repairs_costs_no_later_row(tmp_path):
+    """Nothing is refused, since no statement is lost. The files are too large to be merged."""
+    insert = "INSERT INTO t SELECT {} FROM generate_series(1, 66000)"
+    later = "SELECT count(DISTINCT n) FROM t WHERE n > 0"
+    with started(tmp_path) as (cluster, postgres):
+        awake, asleep = cluster.coordinators
+        run(cluster, f"CREATE TABLE t (n INT); {insert.format(0)}")
+        postgres.lag()
+        for worker in cluster.workers[:1] * 3:
+            cluster.restart(worker, empty_disk=True)
+            wait_until(lambda worker=worker: disks.copies_on(worker), "a repair")
+            disks.wait_until_whole(cluster)
+        await_service(cluster, asleep)
+        assert ask(cluster, asleep, "SELECT count(*) FROM t") == [(66000,)]
+        asleep.pause()
+        postgres.fail_over()
+        wait_until(lambda: ask(cluster, awake, later) == [(0,)], "the first coordinator")
+        for n in range(1, 31):
+            run(cluster, insert.format(n))
+        asleep.resume()
+        await_service(cluster, asleep)
+        assert ask(cluster, asleep, later) == [(30,)]

@@ -17,6 +17,7 @@ pub(crate) mod address;
 pub(crate) mod log;
 mod pool;
 mod postgres;
+mod runs;
 mod scribe;
 pub(crate) mod sqlite;
 mod tls;
@@ -129,6 +130,11 @@ trait Connection: Send {
         statements.iter().map(run).collect()
     }
 
+    /// Tells its database, since its server last started, from any other. `None` for a file.
+    fn run(&self) -> Option<u64> {
+        None
+    }
+
     /// Lifts the bounds on this transaction's time.
     fn take_time(&mut self) -> Result<()> {
         Ok(())
@@ -149,6 +155,9 @@ struct Shared {
     counters: RwLock<HashMap<String, u64>>,
     /// It has lost commits that this process has seen, as by a failover to a standby that lagged.
     went_back: AtomicBool,
+    /// The run of the server that was checked last. `None` until the layout is up to date.
+    run: RwLock<Option<u64>>,
+    checked_runs: Mutex<runs::CheckedRuns>,
     /// The latest revision that is known to be durable.
     synced: AtomicU64,
     /// Tells this handle from those of all other processes.
@@ -158,6 +167,8 @@ struct Shared {
 pub struct Transaction {
     connection: RefCell<Box<dyn Connection>>,
     advanced: RefCell<Vec<(String, u64)>>,
+    /// The counters that it has only looked at.
+    read: RefCell<Vec<(String, u64)>>,
 }
 
 impl Database {
@@ -168,11 +179,13 @@ impl Database {
             false if !address::is_path(location) => return Err(address::invalid()),
             false => Box::new(sqlite::DatabaseFile::open(location.as_ref())?),
         };
-        let (pool, turn, counters, went_back, synced) = Default::default();
+        let (pool, turn, counters, went_back, run, checked_runs, synced) = Default::default();
         let holder = uuid::Uuid::new_v4().to_string();
-        let database =
-            Self(Arc::new(Shared { backend, pool, turn, counters, went_back, synced, holder }));
+        let shared =
+            Shared { backend, pool, turn, counters, went_back, run, checked_runs, synced, holder };
+        let database = Self(Arc::new(shared));
         crate::migrations::apply(&database)?;
+        database.begin_checking_runs();
         database.observe()?;
         Ok(database)
     }
@@ -381,8 +394,7 @@ impl Database {
         let (mut loan, mut again) = (loan.ok_or_else(|| self.crowded())?, false);
         loop {
             self.check_memory()?;
-            let connection = RefCell::new(self.0.backend.begin(loan.connection.take(), access)?);
-            let transaction = Transaction { connection, advanced: RefCell::default() };
+            let transaction = Transaction::new(self.begin(loan.connection.take(), access)?);
             let outcome = body(&transaction).and_then(|value| {
                 let comes_again = |(name, value): &(String, u64)| {
                     RISING.contains(&&**name) && *value <= self.observed(name)
@@ -394,6 +406,10 @@ impl Database {
             match outcome.and_then(|value| connection.commit().map(|()| value)) {
                 Ok(value) => {
                     self.saw(transaction.advanced.into_inner());
+                    // What was read with them may be kept, and is void if they go back.
+                    if connection.run().is_some() {
+                        self.saw(transaction.read.into_inner());
+                    }
                     loan.connection = Some(connection);
                     return Ok(value);
                 }
@@ -405,6 +421,11 @@ impl Database {
 }
 
 impl Transaction {
+    fn new(connection: Box<dyn Connection>) -> Self {
+        let (advanced, read) = Default::default();
+        Self { connection: RefCell::new(connection), advanced, read }
+    }
+
     /// Returns how many rows it changed.
     pub fn execute(&self, sql: &str, parameters: &[Value]) -> Result<u64> {
         self.execute_each(sql, [parameters])
@@ -458,7 +479,9 @@ impl Transaction {
 
     pub fn counter(&self, counter: &str) -> Result<u64> {
         let sql = "SELECT value FROM counters WHERE name = $1";
-        Ok(self.value(sql, &crate::values![counter])?.unwrap_or(0))
+        let value = self.value(sql, &crate::values![counter])?.unwrap_or(0);
+        self.read.borrow_mut().extend(RISING.contains(&counter).then(|| (counter.into(), value)));
+        Ok(value)
     }
 
     /// For one that copies the whole catalog.

@@ -34,6 +34,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("ended-tokens"),
     migration!("timelines"),
     migration!("passes"),
+    migration!("server-runs"),
 ];
 
 /// Rises with every change of the layout.

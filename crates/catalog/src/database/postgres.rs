@@ -40,6 +40,10 @@ const TIMELINE: &str =
 const MAY_LOSE_COMMITS: &str = "(current_setting('synchronous_standby_names') = ''
     OR current_setting('synchronous_commit') = 'local')";
 
+/// A database that is made again, for a restore, has another OID.
+const RUN: &str = "SELECT CAST(extract(epoch FROM pg_postmaster_start_time()) * 1000000 AS BIGINT)
+    + oid::bigint FROM pg_database WHERE datname = current_database()";
+
 /// Drives the connections, so that a caller on any runtime or on none can block for an answer.
 static SOCKETS: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
@@ -64,6 +68,7 @@ struct Session {
     time_to_answer: Duration,
     /// Some hosted servers have no log of this kind, or do not show it.
     shows_timeline: bool,
+    run: u64,
     /// Of its transaction. `Glance` if it has none.
     access: Access,
     /// No later than its last answer.
@@ -98,6 +103,7 @@ impl Server {
             prepared: HashMap::new(),
             time_to_answer: TIME_TO_ANSWER,
             shows_timeline: true,
+            run: 0,
             access: Access::Read,
             answered_at: Cell::new(Instant::now()),
         };
@@ -106,6 +112,7 @@ impl Server {
             Err(error) if error.state == SqlState::CANNOT_CONNECT_NOW => return Err(error),
             asked => session.shows_timeline = asked.is_ok(),
         }
+        session.run = session.rows(RUN, &[])?.first().map_or(Ok(1), |row| row.get(0))?;
         Ok(session)
     }
 }
@@ -192,6 +199,10 @@ impl Session {
 }
 
 impl Connection for Session {
+    fn run(&self) -> Option<u64> {
+        Some(self.run)
+    }
+
     fn begin(&mut self, access: Access) -> Result<()> {
         (self.access, self.time_to_answer) = (access, TIME_TO_ANSWER);
         let fresh = self.answered_at.get().elapsed() < FRESH;
