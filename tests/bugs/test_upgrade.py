@@ -205,6 +205,36 @@ def test_s36_a_backup_that_is_the_first_to_open_an_earlier_catalog_can_catch_up(
         assert as_user(cluster, "root", "SELECT count(*), max(n) FROM t") == [(11, 10)]
 
 
+def test_s40_an_earlier_view_keeps_columns_that_are_now_named_otherwise(tmp_path):
+    """They are put into its catalog as that version kept them, had it called each column `n`."""
+    definitions = [
+        "SELECT n AS Übergabe FROM t WHERE n = 1",
+        "SELECT (SELECT n FROM t WHERE n = 1 UNION SELECT 1) + 0",
+        "(SELECT 1 AS Ö FROM t) UNION SELECT n FROM t WHERE n = 1",
+        "SELECT * FROM unnest(ARRAY[1])",
+    ]
+    with earlier(tmp_path, "sqlite") as cluster:
+        with contextlib.closing(sqlite3.connect(cluster.catalog)) as catalog, catalog:
+            for at, sql in enumerate(definitions):
+                catalog.execute(
+                    "INSERT INTO views SELECT ?, owner, ?, ?, schema FROM views WHERE name = 'v'",
+                    [f"v{at}", sql, f'SELECT "n" FROM ({sql}) AS __view'],
+                )
+        cluster.start()
+        for at in range(len(definitions)):
+            assert as_user(cluster, "root", f"SELECT n FROM v{at}") == [(1,)]
+
+
+def test_s40_an_earlier_default_that_is_now_refused_locks_nobody_out(tmp_path):
+    with earlier(tmp_path, "sqlite") as cluster:
+        cluster.start()
+        as_user(cluster, "root", "ALTER USER ALL SET DateStyle = 'ISO, MDY'")
+        cluster.stop()
+        in_catalog(cluster, "UPDATE user_settings SET value = 'ISO, YMD'")
+        cluster.start()
+        assert as_user(cluster, "root", "SHOW DateStyle") == [("ISO, MDY",)]
+
+
 @on_each_catalog
 def test_s33_no_layout_changes_under_a_coordinator_that_renews_its_lease(tmp_path, catalog):
     stop, later = threading.Event(), itertools.count(2**62)

@@ -145,7 +145,10 @@ impl Session {
         let account = engine.quotas.account(&identity.name);
         let _connection =
             account.charge_connection(&identity.name, &engine.quotas.limits(&identity.name))?;
-        let settings = [engine.quotas.variables(&identity.name), settings].concat();
+        // An earlier version may have stored a default that this one refuses.
+        let mut defaults = engine.quotas.variables(&identity.name);
+        defaults.retain(|it| Variables::at_startup(identity.admin, vec![it.clone()]).is_ok());
+        let settings = [defaults, settings].concat();
         let at_startup = Variables::at_startup(identity.admin, settings)?;
         let (interrupt, latest_query, transaction, cursors, resumable, prepared, assignments) =
             Default::default();
