@@ -11,6 +11,8 @@ import pytest
 from harness import disks, flight
 from harness.cluster import Cluster, Node, wait_until
 from harness.postgres import Postgres
+from harness.preload import preloading
+from tests.bugs import test_recovery
 from tests.bugs.test_storage import run
 
 ROWS = 3_000_000
@@ -18,6 +20,29 @@ ROWS = 3_000_000
 LONG = f"SELECT n, repeat(n::text, 20) FROM generate_series(1::int8, {ROWS}) t(n)"
 #: With no senders the server waits for no standby, whatever it is told to.
 SYNCHRONOUS = {"synchronous_standby_names": "standby", "max_wal_senders": 0, "hot_standby": "on"}
+#: No sync of an archive ends while the file that `SLOW` names is there. It writes to that file.
+SLOW_ARCHIVE = r"""
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static int sync_slowly(int call, int fd) {
+    char own[64], path[4096] = "";
+    snprintf(own, sizeof own, "/proc/self/fd/%d", fd);
+    readlink(own, path, sizeof path - 1);
+    if (!strstr(path, ".pivotwell-archive")) return syscall(call, fd);
+    for (int slow; (slow = open(getenv("SLOW"), O_WRONLY)) >= 0;)
+        write(slow, "x", 1), close(slow), usleep(10000);
+    return syscall(call, fd);
+}
+
+int fsync(int fd) { return sync_slowly(SYS_fsync, fd); }
+int fdatasync(int fd) { return sync_slowly(SYS_fdatasync, fd); }
+"""
 
 
 @contextlib.contextmanager
@@ -180,3 +205,60 @@ def test_s39_a_failover_that_loses_only_repairs_costs_no_later_row(tmp_path):
         asleep.resume()
         await_service(cluster, asleep)
         assert ask(cluster, asleep, later) == [(30,)]
+
+
+@pytest.mark.parametrize("is_back", [True, False])
+def test_s41_a_commit_is_not_confirmed_before_it_is_archived(tmp_path, is_back):
+    """The first commit holds up the archive, so the second's record is read after the crash."""
+    committed = "SELECT count(*) FROM views"
+    with (
+        test_recovery.started(tmp_path, workers=1, catalog="postgres") as cluster,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+        contextlib.closing(psycopg.connect(cluster.catalog, autocommit=True)) as database,
+    ):
+        source, slow = tmp_path / "slow.c", tmp_path / "slow"
+        source.write_text(SLOW_ARCHIVE)
+        (worker,) = cluster.workers
+        environment = preloading(source, tmp_path) | {"SLOW": str(slow)}
+        worker.command = ["env", *(f"{k}={v}" for k, v in environment.items()), *worker.command]
+        cluster.restart(worker)
+        run(cluster, "CREATE TABLE t WITH (copies = 1) AS SELECT 1")
+        backup, outcomes = test_recovery.back_up(cluster), []
+        slow.touch()
+        for n in [1, 2]:
+            view = f"CREATE VIEW v{n} AS SELECT 1"
+            outcomes.append(pool.submit(ask, cluster, cluster.coordinator, view))
+            wait_until(lambda n=n: database.execute(committed).fetchone() == (n,), "its commit")
+            wait_until(slow.read_text, "the first record")
+        cluster.postgres.crash()
+        slow.unlink()
+        if not is_back:
+            concurrent.futures.wait(outcomes)
+            cluster.coordinator.kill()
+        cluster.postgres.start()
+        outcomes = [it.result() for it in outcomes]
+        assert outcomes[1] == ([] if is_back else "08007")
+        test_recovery.lose_catalog(cluster, backup)
+        run(cluster, test_recovery.RECOVER)
+        assert run(cluster, f"SELECT * FROM v{2 if is_back else 1}") == [(1,)]
+
+
+def test_s42_a_coordinator_that_never_saw_the_lost_commit_does_not_go_on(tmp_path):
+    with started(tmp_path) as (cluster, postgres), concurrent.futures.ThreadPoolExecutor() as pool:
+        writer, other = cluster.coordinators
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        assert ask(cluster, other, "SELECT n FROM t") == [(1,)]
+        postgres.lag()
+        other.pause()
+        run(cluster, "INSERT INTO t VALUES (2)")
+        writer.kill()
+        postgres.fail_over()
+        statements = ["SELECT n FROM t", "CREATE VIEW v AS SELECT 1"]
+        outcomes = [pool.submit(ask, cluster, other, sql) for sql in statements]
+        other.resume()
+        assert not any(isinstance(it.result(), list) for it in outcomes)
+        cluster.addresses = other.doors
+        wait_until(lambda: ask(cluster, other, "SELECT n FROM t") == "55000", "a refusal")
+        test_recovery.await_workers(cluster, 2)
+        run(cluster, test_recovery.RECOVER)
+        assert run(cluster, "SELECT n FROM t ORDER BY n") == [(1,), (2,)]

@@ -4,6 +4,9 @@
 //! counters then go back, but others may raise them again before this process looks. So whoever is
 //! first to reach a run records the counters that it began with, before anything else is done there.
 //! Each process holds those against what it has seen.
+//!
+//! That leaves another coordinator's last commits, which this one may not have seen yet. Only the
+//! workers can tell whether a failover has lost those, and a coordinator asks them as it starts.
 
 use std::collections::HashSet;
 
@@ -12,8 +15,13 @@ use pivotwell_protocol::Result;
 use super::{Access, Connection, Database, RISING, Transaction, unavailable};
 use crate::values;
 
-/// The runs whose beginnings have been held against what this process has seen.
-pub(super) type CheckedRuns = HashSet<u64>;
+#[derive(Default)]
+pub(super) struct CheckedRuns {
+    /// Their beginnings have been held against what this process has seen.
+    all: HashSet<u64>,
+    /// That of the last, if it waited for no standby.
+    unsafe_timeline: Option<u64>,
+}
 
 impl Database {
     /// A connection inside a new transaction, to a run that has been checked.
@@ -51,12 +59,22 @@ impl Database {
             db.map("SELECT run, counter, began_at FROM server_runs", &[], |row| {
                 Ok((row.get(0)?, row.get(1)?, row.get(2)?))
             })?;
+        let timeline = db.value::<u64>("SELECT timeline() WHERE timeline() IS NOT NULL", &[])?;
+        let is_unsafe =
+            db.value::<u64>("SELECT 1::bigint WHERE may_lose_commits()", &[])?.is_some();
+        let is_shared =
+            db.value("SELECT count(DISTINCT name) FROM coordinators", &[])? > Some(1u64);
         let mut connection = db.connection.into_inner();
         // The caller's own transaction is not in doubt.
         connection.commit().map_err(|error| unavailable(&self.place(), &error.message))?;
-        let mut new = beginnings.iter().filter(|(run, ..)| !checked.contains(run));
-        self.note_loss(new.any(|(_, counter, began_at)| *began_at < self.observed(counter)))?;
-        checked.extend(beginnings.iter().map(|(run, ..)| *run));
+        let mut new = beginnings.iter().filter(|(run, ..)| !checked.all.contains(run));
+        let has_failed_over = checked.unsafe_timeline.is_some_and(|it| Some(it) != timeline);
+        self.note_loss(
+            new.any(|(_, counter, began_at)| *began_at < self.observed(counter))
+                || has_failed_over && is_shared,
+        )?;
+        checked.all.extend(beginnings.iter().map(|(run, ..)| *run));
+        checked.unsafe_timeline = timeline.filter(|_| is_unsafe);
         *self.0.run.write() = Some(run);
         Ok(connection)
     }

@@ -5,14 +5,14 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use pivotwell_catalog::ArchiveRecord;
 use pivotwell_protocol::{
-    Archive, ArchiveMark, ArchivePiece, Error, FileReply, FileRequest, Holder, Result, Stamp,
-    count_zones, take_apart,
+    Archive, ArchiveMark, ArchivePiece, Error, FileReply, FileRequest, Holder, Result, SqlState,
+    Stamp, count_zones, take_apart,
 };
 
 use super::Storage;
@@ -23,6 +23,11 @@ const ARCHIVES: usize = 5;
 const PIECE_BYTES: usize = 1 << 20;
 /// A disk may turn out to have less than it last said, and then needs another record.
 const TRIES: usize = 3;
+/// A commit that has yet to be archived waits this long for the catalog's database to come back.
+const FOR_THE_CATALOG: Duration = Duration::from_secs(45);
+/// A try counts as no longer than this, since the coordinator itself may have stood still.
+const LONGEST_TRY: Duration = Duration::from_secs(25);
+const BETWEEN_TRIES: Duration = Duration::from_millis(100);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Roster {
@@ -44,56 +49,76 @@ impl Roster {
 impl Storage {
     /// Returns once most archives have this commit, and not only those of one zone. The next disk
     /// stands in for one that fails, and if none is left the commit goes without: a full cluster must
-    /// still be able to drop a table.
-    pub(super) async fn archive(&self, stamp: Stamp) {
+    /// still be able to drop a table. It fails if it is the catalog that does not yield the commit.
+    pub(super) async fn archive(&self, stamp: Stamp) -> Result<()> {
         let mut asked = self.0.roster.borrow().archivists();
         let mut spare = asked.split_off(ARCHIVES.min(asked.len()));
         let send = |holder: Arc<Holder>| {
             tokio::spawn(self.clone().archive_on(holder.clone(), stamp))
-                .map(|has_it| (holder, has_it.unwrap_or(false)))
+                .map(|has_it| (holder, has_it.unwrap_or(Ok(false))))
         };
         let mut sending: FuturesUnordered<_> = asked.iter().cloned().map(send).collect();
         let zones = |disks: &[Arc<Holder>]| count_zones(disks.iter().map(Arc::as_ref));
-        let (most, mut done) = (asked.len() / 2 + 1, Vec::new());
-        while (done.len() < most || zones(&done) < zones(&asked).min(2))
-            && let Some((holder, has_it)) = sending.next().await
-        {
-            if has_it {
-                done.push(holder);
-                continue;
+        let (most, mut done, mut outcome) = (asked.len() / 2 + 1, Vec::new(), Ok(()));
+        while done.len() < most || zones(&done) < zones(&asked).min(2) {
+            match sending.next().await {
+                None => return outcome,
+                Some((_, Err(error))) => outcome = Err(error),
+                Some((holder, Ok(true))) => done.push(holder),
+                Some((holder, Ok(false))) => {
+                    asked.retain(|it| it.disk != holder.disk);
+                    let next = take_apart(&mut spare, &asked);
+                    asked.extend(next.clone());
+                    sending.extend(next.map(send));
+                }
             }
-            asked.retain(|it| it.disk != holder.disk);
-            if let Some(next) = take_apart(&mut spare, &asked) {
-                asked.push(next.clone());
-                sending.push(send(next));
+        }
+        Ok(())
+    }
+
+    /// For a commit that a client waits for. Until it is archived it would be lost with the database.
+    pub(super) async fn archive_for_certain(&self, stamp: Stamp) -> Result<()> {
+        let mut waited = Duration::ZERO;
+        loop {
+            let began = Instant::now();
+            let Err(cause) = self.archive(stamp).await else { return Ok(()) };
+            if cause.state != SqlState::CANNOT_CONNECT_NOW || waited > FOR_THE_CATALOG {
+                let message = "the change is in the catalog, but could not be archived";
+                return Err(Error::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message)
+                    .with_detail(format!("It stands unless the catalog is lost: {cause}.")));
             }
+            tokio::time::sleep(BETWEEN_TRIES).await;
+            waited += began.elapsed().min(LONGEST_TRY);
         }
     }
 
-    /// Says whether the disk's archive has the commit now.
-    async fn archive_on(self, holder: Arc<Holder>, stamp: Stamp) -> bool {
+    /// Says whether the disk's archive has the commit now. An error is the catalog's, not the disk's.
+    async fn archive_on(self, holder: Arc<Holder>, stamp: Stamp) -> Result<bool> {
         let mut roster = self.0.roster.subscribe();
         let Some(turn) = roster.borrow().members.get(&holder.disk).map(|it| it.archiving.clone())
         else {
-            return false;
+            return Ok(false);
         };
         let sending = async {
             let (_in_turn, mut archive) = (turn.lock().await, self.archive_of(&holder));
             for _ in 0..TRIES {
-                if !archive.has(stamp) {
-                    let record =
-                        self.blocking(move |it| it.record_for(archive.head, stamp)).await?;
-                    archive = self.send_record(&holder, &record).await?;
+                if archive.has(stamp) {
+                    break;
+                }
+                let record = self.blocking(move |it| it.record_for(archive.head, stamp)).await?;
+                match self.send_record(&holder, &record).await {
+                    Ok(now) => archive = now,
+                    Err(error) => {
+                        tracing::warn!(worker = holder.name, %error, "a commit was not archived");
+                        break;
+                    }
                 }
             }
-            Result::Ok(archive.has(stamp))
+            Ok(archive.has(stamp))
         };
         tokio::select! {
-            outcome = sending => outcome.unwrap_or_else(|error: Error| {
-                tracing::warn!(worker = holder.name, %error, "a commit could not be archived");
-                false
-            }),
-            _ = roster.wait_for(|it| !it.serves(holder.disk)) => false,
+            outcome = sending => outcome,
+            _ = roster.wait_for(|it| !it.serves(holder.disk)) => Ok(false),
         }
     }
 
@@ -150,7 +175,7 @@ impl Storage {
         }
         let last = self.blocking(|it| it.0.catalog.epochs()).await?.stamp();
         if let Some(last) = last {
-            self.archive(last).await;
+            self.archive(last).await?;
         }
         let stamp = last.unwrap_or(Stamp { revision: 0, epoch: self.epoch() });
         self.blocking(move |storage| storage.record_commit(stamp)).await?;

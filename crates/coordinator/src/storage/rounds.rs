@@ -124,11 +124,12 @@ impl Storage {
         let cost = began.elapsed();
         // No disk hears of a commit, or deletes a file on its strength, before the archives have it.
         let archiving = async {
-            if let Some(stamp) = stamp.filter(|_| !calls.is_empty()) {
-                self.archive(stamp).await;
+            match stamp.filter(|_| !calls.is_empty()) {
+                Some(stamp) => self.archive(stamp).await,
+                None => Ok(()),
             }
         };
-        if clock::timeout(FOR_A_SLOW_DISK, archiving).await.is_some() {
+        if clock::timeout(FOR_A_SLOW_DISK, archiving).await == Some(Ok(())) {
             join_all(calls.into_values().map(|call| self.make_call(call, stamp))).await;
         }
         for (transfer, target, file) in transfers {

@@ -390,7 +390,7 @@ impl Storage {
 
     /// Tells all disks of a commit. It waits for [enough](are_enough) of them, and for the `holders` of its files.
     pub(super) async fn witness(&self, stamp: Stamp, mut holders: BTreeSet<DiskId>) -> Result<()> {
-        self.archive(stamp).await;
+        self.archive_for_certain(stamp).await?;
         let serving: Vec<_> = {
             let roster = self.0.roster.borrow();
             roster.members.values().filter(|it| it.serves()).map(|it| it.holder.clone()).collect()
