@@ -428,3 +428,25 @@ def test_s37_no_other_way_to_name_a_server_is_taken_for_a_file(tmp_path, server)
     done = subprocess.run(command, cwd=here, capture_output=True, text=True, timeout=60)
     assert done.returncode != 0 and "hunter2" not in done.stderr
     assert not list(here.iterdir())
+
+
+def test_s43_a_database_that_holds_something_else_is_not_backed_up(tmp_path):
+    tables = "SELECT tablename FROM pg_tables WHERE schemaname = 'public'"
+    with (
+        contextlib.closing(Postgres()) as server,
+        psycopg.connect(server.url, autocommit=True) as database,
+    ):
+        database.execute("CREATE TABLE invoices (n INT)")
+        assert not pivotwell("backup", "--catalog", server.url, "--to", tmp_path / "monday.db")
+        assert database.execute(tables).fetchall() == [("invoices",)]
+        assert not list(tmp_path.iterdir())
+
+
+def test_s43_no_catalog_is_made_in_a_database_that_cannot_hold_every_text(tmp_path):
+    cluster = small_cluster(tmp_path, catalog="postgres")
+    with contextlib.closing(cluster.postgres) as server:
+        latin = "CREATE DATABASE postgres ENCODING LATIN1 LOCALE 'C' TEMPLATE template0"
+        server.administer("DROP DATABASE postgres", latin)
+        with pytest.raises(RuntimeError, match="LATIN1"), contextlib.ExitStack() as stack:
+            stack.callback(cluster.stop)
+            cluster.start()

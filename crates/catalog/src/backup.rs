@@ -13,7 +13,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use ring::digest;
 
 use crate::archive::make_key;
-use crate::database::{address, log, sqlite};
+use crate::database::{address, log, postgres, sqlite};
 use crate::history::forget_running_queries;
 use crate::home::uproot;
 use crate::manifests::{REVISION, begin_backup, end_backup};
@@ -31,6 +31,12 @@ pub fn back_up(location: &str, to: &Path) -> Result<()> {
     check_replaceable(to)?;
     if address::is_path(location) {
         check_is_catalog(location.as_ref())?;
+    } else if postgres::is_url(location) && postgres::is_something_else(location)? {
+        return Err(Error::new(
+            SqlState::NOT_IN_PREREQUISITE_STATE,
+            "that database has no catalog",
+        )
+        .with_hint("Give --catalog the URL that the coordinators have, with the same user."));
     }
     let catalog = Database::open(location)?;
     // A catalog that had never been opened is known for one only now.

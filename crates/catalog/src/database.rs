@@ -16,7 +16,7 @@
 pub(crate) mod address;
 pub(crate) mod log;
 mod pool;
-mod postgres;
+pub(crate) mod postgres;
 mod runs;
 mod scribe;
 pub(crate) mod sqlite;
@@ -100,6 +100,11 @@ trait Backend: Send + Sync {
 
     fn files(&self) -> Vec<PathBuf> {
         Vec::new()
+    }
+
+    /// Before the first layout is made in it.
+    fn check_fit_for_a_catalog(&self, _: &Transaction) -> Result<()> {
+        Ok(())
     }
 
     /// An expression for a positive number that a copy of the database does not share.
@@ -192,6 +197,10 @@ impl Database {
 
     pub fn place(&self) -> String {
         self.0.backend.place()
+    }
+
+    pub(crate) fn check_fit_for_a_catalog(&self, db: &Transaction) -> Result<()> {
+        self.0.backend.check_fit_for_a_catalog(db)
     }
 
     pub(crate) fn identity(&self) -> String {
@@ -339,7 +348,9 @@ impl Database {
     /// Fails for good once what this process remembers is ahead of the database.
     fn check_memory(&self) -> Result<()> {
         match self.0.went_back.load(Relaxed) {
-            true => Err(unavailable(&self.place(), "it has lost commits that it had confirmed")),
+            true => {
+                Err(unavailable(&self.place(), "it may have lost commits that it had confirmed"))
+            }
             false => Ok(()),
         }
     }

@@ -70,6 +70,9 @@ fn apply_unless_used(database: &Database, since: i64) -> Result<Option<i64>> {
             return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
                 .with_hint("Start the version that last used it, or a later one."));
         }
+        if applied.is_empty() {
+            database.check_fit_for_a_catalog(db)?;
+        }
         if applied.len() < MIGRATIONS.len() && applied.iter().any(|name| name == "ownership") {
             let sql = "SELECT max(renewed_at) FROM coordinators
                        WHERE gone = 0 AND renewed_at > $1 AND renewed_at > now_micros() - $2";

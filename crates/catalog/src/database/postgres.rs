@@ -19,8 +19,8 @@ use tokio_postgres::{Client, Config, Statement};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{
-    Access, Backend, Connection, Durability, PATIENCE, Row, Runs, TIME_BETWEEN_TRIES, Value,
-    address, patiently, unavailable,
+    Access, Backend, Connection, Durability, PATIENCE, Row, Runs, TIME_BETWEEN_TRIES, Transaction,
+    Value, address, patiently, unavailable,
 };
 
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
@@ -52,6 +52,14 @@ static SOCKETS: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
 
 pub fn is_url(location: &str) -> bool {
     location.starts_with("postgres://") || location.starts_with("postgresql://")
+}
+
+/// Whether that database has tables, and this user finds no catalog among them. Nothing is changed.
+pub fn is_something_else(url: &str) -> Result<bool> {
+    let sql = "SELECT 1::bigint FROM pg_tables
+               WHERE schemaname NOT IN ('pg_catalog', 'information_schema')
+                   AND (to_regclass('migrations') IS NULL OR to_regclass('counters') IS NULL) LIMIT 1";
+    Ok(!Server::new(url)?.begin(None, Access::Glance)?.rows(sql, &[])?.is_empty())
 }
 
 pub struct Server {
@@ -147,6 +155,16 @@ impl Backend for Server {
 
     fn has_one_writer(&self) -> bool {
         false
+    }
+
+    fn check_fit_for_a_catalog(&self, db: &Transaction) -> Result<()> {
+        let encoding = db.value::<String>("SELECT current_setting('server_encoding')", &[])?;
+        let Some(other) = encoding.filter(|it| it != "UTF8" && it != "SQL_ASCII") else {
+            return Ok(());
+        };
+        let message = format!("the database at {} has the encoding {other}", self.place);
+        Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+            .with_hint("A catalog holds text in any language. Create the database with UTF8."))
     }
 
     /// A dump gives a table a new OID, and a promotion or a recovery to a point begins a timeline.
