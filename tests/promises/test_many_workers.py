@@ -9,7 +9,9 @@ import collections
 import contextlib
 import itertools
 import random
+import time
 from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 
 import duckdb
@@ -17,7 +19,7 @@ import pytest
 
 from harness import namespaces
 from harness.client import Client, Result
-from harness.cluster import Cluster, wait_until
+from harness.cluster import Cluster, Node, wait_until
 from harness.scenes import after
 from tests.checker import network
 from tests.promises import workload
@@ -172,6 +174,96 @@ def test_workers_that_miss_a_pivot_add_no_row_and_lose_none(crowd, order):
         if any(missed):
             return
     pytest.fail("no busy worker missed a pivot")
+
+
+CHAIN = """SELECT a.id, b.id AS b, c.id AS c, repeat(a.pad, 12) FROM scans a
+           FULL JOIN ships b ON a.k = b.id JOIN custs c ON coalesce(b.k, a.v) = c.id
+           JOIN depots d ON c.g = d.id WHERE (coalesce(a.id, 0) + coalesce(b.id, 0)) % 7 = 0"""
+SPLITTING_PIVOTS = (*STRATEGY_PIVOTS, "swap_sides", "reorder_joins")
+
+
+@pytest.mark.parametrize(
+    ("order", "streamed"),
+    [("", 0), ("", 1), (" ORDER BY 2, 1", 0)],
+    ids=["unordered", "unordered in mid-stream", "ordered"],
+)
+def test_a_join_changes_while_workers_hold_its_old_work(crowd, order, streamed):
+    """Busy workers are stopped first, so that the next pivot cannot be too early for them.
+
+    If a join then changes, they stay asleep for 30 s, or are cut off as long, or are restarted.
+    The client holds the query open until they are back. Every seed's answer is compared.
+    """
+    sql = CHAIN + order
+    crowd.say(ships=SIZES["ships"] // 1000, scans=SIZES["scans"] * 1000)
+    for seed in range(1, 41):
+        tag = f"aimed {seed} {streamed}{order}"
+        with (
+            crowd.cluster.connect(application_name=tag) as connection,
+            ThreadPoolExecutor() as pool,
+        ):
+            connection.execute(f"SET pivotwell.pivot_chaos = {seed}")
+            connection.execute(f"BEGIN; DECLARE c CURSOR FOR {sql}")
+            reading = pool.submit(connection.execute, "FETCH 400000 FROM c")
+            with stopped_at_work(crowd, tag, streamed, reading) as (stopped, version):
+                missed = await_split(crowd, tag, version, reading) if stopped else []
+                if missed:
+                    keep_away(crowd, stopped)
+            crowd.await_all()
+            rows = reading.result().fetchall() + connection.execute("FETCH ALL FROM c").fetchall()
+        crowd.compare(sql, rows)
+        print(f"seed {seed}: {len(rows)} rows, {len(stopped)} busy workers missed {missed}")
+        if missed and len(stopped) >= 3:
+            return
+    pytest.fail("no three busy workers missed a change of a join")
+
+
+@contextlib.contextmanager
+def stopped_at_work(
+    crowd: Crowd, tag: str, streamed: int, reading: Future
+) -> Iterator[tuple[list[Node], int]]:
+    """Pauses up to six busy workers. Yields those that hold a task, and the plan's version."""
+
+    def busy() -> list[Node]:
+        sql = f"""SELECT name FROM system.workers WHERE running_tasks > 0 AND EXISTS (
+                      SELECT 1 FROM system.queries
+                      WHERE application_name = '{tag}' AND rows_streamed >= {streamed})"""
+        names = {it.name for it in crowd.client.records(sql)}
+        return [it for it in crowd.cluster.workers if it.name in names]
+
+    while len(chosen := busy()) < 3 and not reading.done():
+        pass
+    chosen = random.Random(tag).sample(chosen, min(6, len(chosen)))
+    try:
+        for worker in chosen:
+            worker.pause()
+        version = record(crowd, tag).plan_version
+        yield [it for it in busy() if it in chosen], version
+    finally:
+        for worker in chosen:
+            worker.resume()
+
+
+def await_split(crowd: Crowd, tag: str, version: int, reading: Future) -> list[tuple]:
+    """The first changes of joins after that version, or none if the client's rows come first."""
+    sql = f"""SELECT kind, slices_kept, a.rows_streamed FROM system.adaptations a
+              JOIN system.queries USING (query_id) WHERE application_name = '{tag}'
+              AND a.plan_version > {version} AND kind IN {SPLITTING_PIVOTS}"""
+    wait_until(lambda: reading.done() or crowd.client.records(sql), "rows", PATIENCE_SECONDS)
+    return [tuple(it) for it in crowd.client.records(sql)]
+
+
+def keep_away(crowd: Crowd, stopped: list[Node]) -> None:
+    """For 30 s a third sleeps on and a third works on unheard. The others start again."""
+    parted, killed = stopped[1::3], stopped[2::3]
+    with contextlib.ExitStack() as faults:
+        if parted:
+            others = [it for it in crowd.cluster.nodes if it not in parted]
+            faults.enter_context(network.parted(parted, others))
+        for worker in parted:
+            worker.resume()
+        for worker in killed:
+            crowd.cluster.restart(worker)
+        time.sleep(PAUSE_SECONDS)
 
 
 def first_row(connection) -> list[tuple]:
