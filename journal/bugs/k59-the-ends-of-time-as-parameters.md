@@ -6,7 +6,8 @@ then failed, with 22008, 22P02 or 0A000.
 **Cause.** No date or timestamp here is infinite.
 
 **Fix.** So a comparison with one has the same outcome for every value, and is decided as it is bound
-(`session/parameters/infinite.rs`). Any other use is 0A000, as a constant is.
+(`session/parameters/infinite.rs`). Any other use was 0A000. [k62](k62-values-that-cannot-be-stored.md) has since given
+the types their infinities, and removed that special case.
 
 **Tests.** `test_k59_…` in `tests/bugs/test_parameters.py`, and `tests/clients/Edges.java`.
 

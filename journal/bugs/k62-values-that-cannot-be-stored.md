@@ -1,9 +1,26 @@
-# k62: some values of PostgreSQL cannot be stored (open)
+# k62: some values of PostgreSQL could not be stored (partly open)
 
-**How it showed.** A `numeric` that is NaN and an infinite date or timestamp are 0A000. A timestamp of the year 294276 is 22008.
+**How it showed.** A `numeric` that is NaN and an infinite date or timestamp were 0A000. A timestamp of the year 294276 is 22008.
 
-**Cause.** Our types have no such values. A bound infinity can only be compared ([k59](k59-the-ends-of-time-as-parameters.md)).
+**Found by** the tests that bind the edge values of each type.
 
-**Test.** `test_k62_…` in `tests/bugs/test_parameters.py`, expected to fail.
+**Cause.** Our types had no such values.
 
-**Tried.** Nothing yet.
+**Fix.** An infinite date or timestamp is the greatest integer or its negation (`calendar/src/infinity.rs`), so it sorts, groups and joins as any other.
+Each function of time keeps it or fails. A plain `numeric` is text, which can spell NaN and the infinities (`number/extended.rs`).
+The special case of [k59](k59-the-ends-of-time-as-parameters.md) is gone. Flight SQL and Parquet exports refuse all of these, since their readers would see a far date.
+
+**What failed.** At first a `timestamp(0)` held the same integer as a `timestamp`. DataFusion cuts a constant to the unit of a column, in
+its simplifier and again as it reads statistics, so `= 'infinity'` lost rows. Hiding each such comparison missed `IN` and double casts.
+Now a coarse unit holds just what the cut gives. `to_unixtime`, `TRY_CAST` and the text of a struct also took infinity for something else. `range` gave NULL,
+as it did for any time past 2262, and that is now an error.
+
+**Still open.** `numeric(p, s)` has no NaN. It is Arrow's decimal, whose kernels would compute with any bit pattern that stood for one, so each sum and
+product would need a check. For the same reason `round` of a NaN and `extract(year …)` of an infinity are errors. 64 bits of microseconds from 1970 end in January 294247, and
+PostgreSQL counts from 2000. To move the origin would change every file and every Arrow client, so neither was built. Both are explicit errors.
+
+**Tests.** `tests/bugs/test_infinity.py`, and `test_k62_…` in `tests/bugs/test_parameters.py`, of which two cases are expected to fail.
+With a quarter of its dates and numerics drawn from these values, the fuzzer of expressions found no other value or type in 165,000 cases.
+
+**Cost.** Casts between dates and timestamps run in a kernel of our own, and each plain `numeric` is checked for a last letter. Neither was timed.
+An earlier version refuses a stored infinite date with 0A000, reads that of a `timestamp(0)` or `(3)` as a time of 294247, and cannot compute with a stored NaN.

@@ -308,8 +308,10 @@ def test_k59_asyncpg_sends_the_ends_of_time_as_an_open_range(cluster, both):
         connection = await asyncpg.connect(cluster.url)
         ends = [dt.date.min, dt.date.max, dt.datetime.min, dt.datetime.max]
         try:
-            with pytest.raises(asyncpg.FeatureNotSupportedError):
-                await connection.execute("INSERT INTO r (day) VALUES ($1)", dt.date.max)
+            await connection.execute("CREATE TABLE k59 (day date)")
+            await connection.execute("INSERT INTO k59 VALUES ($1)", dt.date.max)
+            stored = await connection.fetchrow("SELECT day, day::text FROM k59")
+            assert tuple(stored) == (dt.date.max, "infinity")
             sql = "SELECT count(*) FROM r WHERE day BETWEEN $1 AND $2 AND at > $3 AND at < $4"
             return await connection.fetchval(sql, *ends)
         finally:
@@ -423,14 +425,17 @@ def test_k8_nanoseconds_are_kept_or_refused(cluster, both):
             cursor.execute("SELECT ?", fine)
 
 
-@known_issue("a NaN numeric, an infinite date or a timestamp of the last years cannot be stored")
+NO_ROOM = known_issue("a numeric(p, s) cannot be NaN, and timestamps end in 294246, not in 294276")
+
+
 @pytest.mark.parametrize(
     "kind, value",
     [
         ("numeric", "NaN"),
         ("date", "infinity"),
         ("timestamp", "-infinity"),
-        ("timestamp", "294276-12-31 00:00"),
+        pytest.param("numeric(10, 2)", "NaN", marks=NO_ROOM),
+        pytest.param("timestamp", "294276-12-31 00:00", marks=NO_ROOM),
     ],
 )
 def test_k62_every_value_of_postgres_can_be_stored(both, kind, value):

@@ -101,6 +101,12 @@ impl Field {
         [1, 3, 12, 120, 1_200, 12_000].get(at).copied()
     }
 
+    /// Whether it grows with time, and so is infinite if that is. The others then have no value.
+    pub fn is_unbounded(self) -> bool {
+        (Self::Year..=Self::Millennium).contains(&self)
+            || (Self::IsoYear..=Self::Epoch).contains(&self)
+    }
+
     /// The epoch of a date is in seconds, and its Julian day in days.
     #[inline(always)]
     pub fn of_date(self, days: i64) -> Option<i64> {

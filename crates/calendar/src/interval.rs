@@ -3,7 +3,7 @@
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use crate::civil::{Civil, DAY, checked_timestamp};
-use crate::{Zone, out_of_range};
+use crate::{Zone, finite, is_infinite, out_of_range};
 
 pub(crate) const DAYS_A_MONTH: i64 = 30;
 
@@ -123,6 +123,9 @@ impl Interval {
     /// Months and then days move the zone's clock, so a day can be 23 hours. The rest is time.
     #[inline]
     pub fn after(self, mut instant: i64, zone: &Zone) -> Result<i64> {
+        if is_infinite(instant) {
+            return Ok(instant);
+        }
         if self.months != 0 {
             let clock = zone.clock_at(instant);
             let day = Civil::of(clock.div_euclid(DAY)).plus_months(self.months.into());
@@ -139,7 +142,7 @@ impl Interval {
         if now < since {
             return Self::age(since, now, zone)?.negated();
         }
-        let (now, since) = (zone.clock_at(now), zone.clock_at(since));
+        let (now, since) = (zone.clock_at(finite(now)?), zone.clock_at(finite(since)?));
         let time = now.rem_euclid(DAY) - since.rem_euclid(DAY);
         let (now, since) = (Civil::of(now.div_euclid(DAY)), Civil::of(since.div_euclid(DAY)));
         let days = now.day - since.day - i64::from(time < 0);
@@ -150,6 +153,10 @@ impl Interval {
 
     /// The start of the step of this size, counted from `origin`, that a timestamp is in.
     pub fn bin(self, timestamp: i64, origin: i64) -> Result<i64> {
+        if is_infinite(timestamp) {
+            return Ok(timestamp);
+        }
+        let origin = finite(origin)?;
         if self.months != 0 {
             let message = "timestamps cannot be binned into intervals containing months or years";
             return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));

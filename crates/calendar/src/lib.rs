@@ -5,6 +5,7 @@
 
 mod civil;
 mod field;
+mod infinity;
 mod interval;
 pub mod print;
 mod read;
@@ -17,6 +18,7 @@ pub use civil::{
     round_timestamp,
 };
 pub use field::Field;
+pub use infinity::{INFINITY, date_from, days_of, finite, is_infinite, micros_of, timestamp_from};
 pub use interval::Interval;
 use pivotwell_protocol::{Error, SqlState};
 pub use read::{Written, read_time, read_timestamp};

@@ -3,15 +3,21 @@
 use std::io::Write;
 
 use crate::civil::{Civil, DAY, SECOND};
-use crate::{Interval, Zone};
+use crate::{Interval, Zone, is_infinite};
 
 pub fn date(days: i64, out: &mut Vec<u8>) {
+    if is_infinite(days) {
+        return infinity(days, out);
+    }
     let era = calendar_day(days, out);
     out.extend_from_slice(era);
 }
 
 /// With a zone, it is an instant as that zone's clocks show it.
 pub fn timestamp(micros: i64, zone: Option<&Zone>, out: &mut Vec<u8>) {
+    if is_infinite(micros) {
+        return infinity(micros, out);
+    }
     let east = zone.map(|zone| zone.offset_at(micros));
     let clock = micros.saturating_add(east.unwrap_or(0));
     let era = calendar_day(clock.div_euclid(DAY), out);
@@ -21,6 +27,10 @@ pub fn timestamp(micros: i64, zone: Option<&Zone>, out: &mut Vec<u8>) {
         offset(east, out);
     }
     out.extend_from_slice(era);
+}
+
+fn infinity(sign: i64, out: &mut Vec<u8>) {
+    out.extend_from_slice(if sign < 0 { b"-infinity" } else { b"infinity" });
 }
 
 pub fn time(micros: u64, out: &mut Vec<u8>) {

@@ -8,12 +8,12 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use crate::civil::{
     Civil, HOUR, MINUTE, MONTHS, SECOND, WEEKDAYS, checked_timestamp, new_year, time_of_day,
 };
-use crate::{Zone, malformed};
+use crate::{INFINITY, Zone, date_from, is_infinite, malformed, timestamp_from};
 
 /// What the text of a date or a timestamp says.
 #[derive(Debug)]
 pub struct Written {
-    pub days: i64,
+    pub(crate) days: i64,
     pub time: i64,
     /// What rounding to microseconds has taken away.
     pub nanoseconds: i64,
@@ -22,14 +22,19 @@ pub struct Written {
 }
 
 impl Written {
+    pub fn date(&self) -> Result<i32> {
+        date_from(self.days, |days| days)
+    }
+
     pub fn clock(&self) -> Result<i64> {
-        checked_timestamp(self.days, self.time)
+        timestamp_from(self.days, |days| checked_timestamp(days, self.time))
     }
 
     /// The text's own zone comes before the session's.
     pub fn instant(&self, session: &Zone) -> Result<i64> {
         let zone = self.zone.as_ref().unwrap_or(session);
         match self.offset {
+            _ if is_infinite(self.days) => Ok(self.days),
             Some(east) => checked_timestamp(self.days, self.time - east),
             None => checked_timestamp(0, zone.instant_at(self.clock()?)),
         }
@@ -59,7 +64,7 @@ type Read<T> = std::result::Result<T, Failure>;
 
 /// `type_name` is for the error.
 pub fn read_timestamp(text: &str, type_name: &str) -> Result<Written> {
-    if let Some((days, time)) = in_usual_form(text.as_bytes()) {
+    if let Some((days, time)) = in_usual_form(text.as_bytes()).or_else(|| infinity(text)) {
         return Ok(Written { days, time, nanoseconds: 0, offset: None, zone: None });
     }
     let read = || {
@@ -91,6 +96,12 @@ fn in_usual_form(text: &[u8]) -> Option<(i64, i64)> {
     };
     let date = Civil { year: 100 * pair(0)? + pair(2)?, month: pair(5)?, day: pair(8)? };
     Some((date.checked_days().filter(|_| date.year > 0)?, time))
+}
+
+fn infinity(text: &str) -> Option<(i64, i64)> {
+    let text = text.trim();
+    let (days, word) = text.strip_prefix('-').map_or((INFINITY, text), |rest| (-INFINITY, rest));
+    word.trim_start().eq_ignore_ascii_case("infinity").then_some((days, 0))
 }
 
 pub fn read_time(text: &str) -> Result<i64> {
@@ -181,11 +192,7 @@ impl Parts {
     fn signed<'a>(&mut self, text: &'a str) -> Read<&'a str> {
         let (digits, rest) = split_while(text[1..].trim_start(), |it| matches!(it, b'0'..=b':'));
         if digits.is_empty() {
-            return Err(if rest.eq_ignore_ascii_case("infinity") {
-                infinite()
-            } else {
-                Failure::Syntax
-            });
+            return Err(Failure::Syntax);
         }
         let mut parts = digits.split(':').map(whole);
         let mut next = || parts.next().unwrap_or(Ok(0));
@@ -223,8 +230,6 @@ impl Parts {
         } else if is("allballs") {
             self.set_clock(0, 0, 0, "")?;
             self.set_offset(0)?;
-        } else if is("infinity") {
-            return Err(infinite());
         } else if !(is("at") || is("on") || position_in(&WEEKDAYS, word).is_some()) {
             let (name, rest) =
                 split_while(text, |it| it.is_ascii_alphanumeric() || b"+-/_:".contains(it));
@@ -339,10 +344,6 @@ impl Parts {
         };
         time_of_day(hour, minute, micros).map(Some).ok_or(Failure::Overflow)
     }
-}
-
-fn infinite() -> Failure {
-    Failure::Other(Error::unsupported("an infinite date or timestamp").into())
 }
 
 fn once<T>(part: &mut Option<T>, value: T) -> Read<()> {

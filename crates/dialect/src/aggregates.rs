@@ -42,7 +42,7 @@ use self::intervals::IntervalSum;
 pub use self::items::DISTINCT_ITEMS;
 use self::moments::{Moments, Statistic};
 use self::numerics::NumericSum;
-pub use self::numerics::SPREAD;
+pub use self::numerics::{SPREAD, ZERO_LIKE};
 pub use self::picks::PICK;
 use self::texts::Texts;
 use crate::functions::time::INTERVAL;

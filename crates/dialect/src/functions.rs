@@ -64,12 +64,12 @@ pub use self::kinds::{
 };
 pub use self::math::{of_decimals, of_double, rounded_type};
 pub use self::number::{
-    NUMERIC_SERIES, Number, Numbers, PROVISIONAL_NUMERIC, RANGE_KEY, STATED_SCALE,
+    Extended, NUMERIC_SERIES, Number, Numbers, PROVISIONAL_NUMERIC, RANGE_KEY, STATED_SCALE,
     holds_plain_numeric, is_fraction, is_number, is_plain_numeric, moved_range_keys, plain_numeric,
     plain_numerics, provisional_type, steps_of_series, type_as_written, with_replaced,
 };
 pub use self::numeric::{
-    ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, REMAINDER, SUBTRACT, lost_float,
+    ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, REMAINDER, SUBTRACT, lost_float, numbers,
 };
 pub use self::order::{
     KEYED, KEYED_CHARACTERS, OF_KEYED, ORDER_KEY, for_sorting, is_equal_by_key, is_ordered_by_key,
@@ -107,7 +107,8 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         .chain(strings::ALL)
         .chain([&COALESCE, &UNTYPED, &TO_CHARACTER]);
     let all = all.chain([&PROVISIONAL, &LISTS, &WITH_SPACES, &TRIM_ITEMS, &TO_VARYING]);
-    let all = all.chain([&RANGE_KEY, &NUMERIC_SERIES, &crate::aggregates::SPREAD]);
+    let all = all.chain([&RANGE_KEY, &NUMERIC_SERIES]);
+    let all = all.chain([&crate::aggregates::SPREAD, &crate::aggregates::ZERO_LIKE]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())
         .chain(clock::all())

@@ -13,7 +13,7 @@ mod written;
 use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::execution::SessionState;
@@ -196,7 +196,8 @@ impl LocalTime {
                 Err(_) => {}
             }
         }
-        if self.arrow_agrees(&from, to) {
+        let is_of_column = value.any_column_refs() && !is_attempt;
+        if self.arrow_agrees(&from, to) && (from.is_null() || is_of_column) {
             return Ok(None);
         }
         // A cast that does not exist is refused before any row is read.
@@ -210,13 +211,18 @@ impl LocalTime {
         ])))
     }
 
-    /// Statistics can be read through Arrow's casts, so these are kept where they are right.
+    /// Statistics can be read through Arrow's casts, so those of columns are kept where they are right.
+    /// They fail for an infinite value, which the kernel that runs in their place does not.
     fn arrow_agrees(&self, from: &DataType, to: &DataType) -> bool {
         use DataType::{Date32, Timestamp};
         let needs_no_zone = self.zone.is_utc() || is_instant(from) == is_instant(to);
         match (from, to) {
             // Arrow cuts towards 1970.
             (Timestamp(had, _), Timestamp(kept, _)) if kept < had => false,
+            (Date32 | Timestamp(..), Timestamp(kept, _)) if *kept < TimeUnit::Microsecond => {
+                matches!(from, Timestamp(had, _) if had == kept)
+                    && is_instant(from) == is_instant(to)
+            }
             (Date32 | Timestamp(..), Date32 | Timestamp(..)) => needs_no_zone,
             _ => from.is_null(),
         }

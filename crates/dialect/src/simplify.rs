@@ -10,7 +10,7 @@ use datafusion::common::{DFSchemaRef, Result, ScalarValue};
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
-use pivotwell_calendar::Zone;
+use pivotwell_calendar::{Zone, date_from, is_infinite};
 
 use crate::StartTimes;
 use crate::algebra::{contains, map_exprs, map_inputs, mentions};
@@ -154,7 +154,9 @@ fn keep_fraction(
         _ => return Ok(Transformed::no(expr)),
     };
     let (floor, zone) = match simplifier.simplify(other.as_ref().clone())? {
-        Expr::Literal(ScalarValue::TimestampMicrosecond(Some(at), zone), _) if at % tick != 0 => {
+        Expr::Literal(ScalarValue::TimestampMicrosecond(Some(at), zone), _)
+            if at % tick != 0 && !is_infinite(at) =>
+        {
             (at - at.rem_euclid(tick), zone)
         }
         _ => return Ok(Transformed::no(expr)),
@@ -209,12 +211,15 @@ fn compare_as_dates(expr: &Expr, schema: &DFSchemaRef) -> Option<Expr> {
     let in_utc = zone.as_deref().is_none_or(|zone| matches!(zone, "UTC" | "+00:00"));
     let is_widened_date = cast.expr.get_type(schema).ok()? == DataType::Date32
         && matches!(cast.field.data_type(), DataType::Timestamp(TimeUnit::Microsecond, _));
-    let op = match (op, instant.rem_euclid(MICROSECONDS_A_DAY)) {
+    let time = if is_infinite(*instant) { 0 } else { instant.rem_euclid(MICROSECONDS_A_DAY) };
+    let op = match (op, time) {
         (Operator::Lt | Operator::LtEq, 1..) => Operator::LtEq,
         (Operator::Gt | Operator::GtEq, 1..) => Operator::Gt,
         (op, 0) if op.negate().is_some() => op,
         _ => return None,
     };
-    let day = ScalarValue::Date32(Some(instant.div_euclid(MICROSECONDS_A_DAY).try_into().ok()?));
+    let day = ScalarValue::Date32(Some(
+        date_from(*instant, |at| at.div_euclid(MICROSECONDS_A_DAY)).ok()?,
+    ));
     (in_utc && is_widened_date).then(|| binary_expr(cast.expr.as_ref().clone(), op, lit(day)))
 }

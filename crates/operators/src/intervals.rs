@@ -22,6 +22,7 @@ use pivotwell_protocol::{Error, Failure};
 use crate::batch::{batch_of, cast_strictly, change_deeply, is_json};
 use crate::failure::raise;
 use crate::numerics::{USUAL_DECIMAL, as_decimals, is_plain_numeric};
+use crate::scan::infinity::refuse_to_export;
 
 pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 const STORED: DataType = DataType::FixedSizeBinary(16);
@@ -67,6 +68,7 @@ fn stored(column: &ArrayRef) -> Result<ArrayRef> {
 fn portable(values: ArrayRef) -> Result<ArrayRef> {
     use DataType::*;
     use TimeUnit::{Millisecond, Second};
+    refuse_to_export(&values).map_err(|error| raise(Failure::Query(error)))?;
     let to = match values.data_type() {
         &INTERVAL => {
             let intervals = values.as_primitive::<IntervalMonthDayNanoType>();

@@ -3,6 +3,7 @@
 
 mod decimals;
 mod logic;
+mod moments;
 mod text;
 
 use std::fmt;
@@ -17,15 +18,17 @@ use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, LikeExpr, Lit
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 
 pub(crate) use self::decimals::widen;
+pub(crate) use self::moments::micros_a_tick;
 
 type Expr = Arc<dyn PhysicalExpr>;
 
 /// An expression with the same values, and no more errors. No test that a scan could skip by is
-/// replaced.
+/// replaced, but for casts that [`with_stock_casts`] puts back.
 pub fn accelerated(expr: Expr, input: &Schema) -> Result<Expr> {
     let rewritten = expr.transform_up(|expr| {
         let own = arithmetic(&expr, input)
             .or_else(|| search(&expr, input))
+            .or_else(|| cast_of_moment(&expr, input))
             .or_else(|| logic::guard(&expr, input));
         Ok(match own {
             Some((kernel, operands)) => {
@@ -33,6 +36,25 @@ pub fn accelerated(expr: Expr, input: &Schema) -> Result<Expr> {
                 Transformed::yes(Arc::new(KernelExpr { kernel, operands, data_type }) as Expr)
             }
             None => Transformed::no(expr),
+        })
+    });
+    Ok(rewritten?.data)
+}
+
+/// Statistics are read only through DataFusion's casts. Of an infinite bound those fail, so that nothing
+/// is skipped, or give a time beyond all finite ones. That is not infinite, so beside an infinite constant
+/// the casts stay ours.
+pub(crate) fn with_stock_casts(expr: Expr) -> Result<Expr> {
+    if expr.exists(|part| Ok(moments::is_infinite_constant(part)))? {
+        return Ok(expr);
+    }
+    let rewritten = expr.transform_up(|expr| {
+        Ok(match expr.downcast_ref::<KernelExpr>() {
+            Some(KernelExpr { kernel: Kernel::Moment, operands, data_type }) => {
+                let cast = CastExpr::new(operands[0].clone(), data_type.clone(), None);
+                Transformed::yes(Arc::new(cast) as Expr)
+            }
+            _ => Transformed::no(expr),
         })
     });
     Ok(rewritten?.data)
@@ -51,6 +73,8 @@ enum Kernel {
     Arithmetic(Operator),
     /// Of an integer, to a decimal that has room for any.
     Widen,
+    /// A cast among dates and timestamps.
+    Moment,
     Like {
         pieces: Vec<String>,
         negated: bool,
@@ -81,6 +105,12 @@ fn widening(expr: &Expr, input: &Schema) -> Option<Expr> {
     let types = (cast.expr().data_type(input).ok()?, &data_type);
     let fits = matches!(types, (Int32, Decimal128(10.., 0)) | (Int64, Decimal128(19.., 0)));
     fits.then(|| Arc::new(KernelExpr { kernel: Kernel::Widen, operands, data_type }) as Expr)
+}
+
+fn cast_of_moment(expr: &Expr, input: &Schema) -> Option<(Kernel, Vec<Expr>)> {
+    let cast = expr.downcast_ref::<CastExpr>()?;
+    moments::converts(&cast.expr().data_type(input).ok()?, cast.cast_type())
+        .then(|| (Kernel::Moment, vec![cast.expr().clone()]))
 }
 
 fn search(expr: &Expr, input: &Schema) -> Option<(Kernel, Vec<Expr>)> {
@@ -120,6 +150,7 @@ impl PhysicalExpr for KernelExpr {
                 return decimals::compute(a, *op, b, &self.data_type);
             }
             (Kernel::Widen, [integers]) => decimals::widen(&array(integers)?, &self.data_type),
+            (Kernel::Moment, [moments]) => moments::convert(&array(moments)?, &self.data_type)?,
             (Kernel::Like { pieces, negated }, [it]) => text::like(&array(it)?, pieces, *negated),
             (Kernel::Position, [texts, wanted]) => text::positions(&array(texts)?, &array(wanted)?),
             _ => return internal_err!("{self} has the wrong number of operands"),

@@ -45,6 +45,10 @@ pub fn as_decimals(numerics: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
         )
     };
     let (texts, fewest) = (texts(numerics)?, if precision > 38 { 16 } else { 8 });
+    if let Some(special) = texts.iter().flatten().find(|it| it.ends_with(char::is_alphabetic)) {
+        let error = Error::unsupported(format!("giving the numeric {special} as Arrow or Parquet"));
+        return Err(error.with_hint("Cast it to text, or to double precision."));
+    }
     for (whole, fraction) in texts.iter().flatten().map(digits) {
         let kept = fraction.get(..scale as usize).filter(|kept| kept.len() < fraction.len());
         if whole.is_empty() && kept.is_some_and(|it| it.trim_start_matches('0').len() < fewest) {

@@ -27,7 +27,7 @@ mod files;
 mod flat;
 mod handle;
 mod hybrid;
-mod infinity;
+pub mod infinity;
 mod julian;
 mod kept;
 mod page_reader;

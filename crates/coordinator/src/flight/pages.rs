@@ -18,6 +18,7 @@ use pivotwell_dialect::{raise, to_error};
 use pivotwell_operators::batch::{batch_of, cast_strictly, change_deeply, is_json};
 use pivotwell_operators::exchange::retyped;
 use pivotwell_operators::numerics::{as_decimals, is_plain_numeric};
+use pivotwell_operators::scan::infinity::refuse_to_export;
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use crate::blocking::blocking;
@@ -97,6 +98,9 @@ pub async fn paginate(
             gather(&batches.collect::<Result<Vec<_>>>()?, &schema).map_err(Error::internal)?
         {
             batch.columns().iter().try_for_each(|column| check_intervals(&column.to_data()))?;
+            if !matches!(numeric, ArrowNumeric::Exact) {
+                batch.columns().iter().try_for_each(refuse_to_export)?;
+            }
             halve(&batch, &mut pages)?;
         }
         Ok(pages)

@@ -3,9 +3,15 @@
 use bytes::{Buf, BufMut};
 
 const NEGATIVE: u16 = 0x4000;
+/// These have a sign of their own, and no digits.
+const SPECIALS: [(&str, u16); 3] = [("NaN", 0xC000), ("Infinity", 0xD000), ("-Infinity", 0xF000)];
 
-/// `text` is a plain decimal, such as `-12.50`.
+/// `text` is a plain decimal, such as `-12.50`, or a special value.
 pub fn encode(text: &[u8], out: &mut Vec<u8>) {
+    if let Some(&(_, sign)) = SPECIALS.iter().find(|(name, _)| name.as_bytes() == text) {
+        // PostgreSQL sends a bit of an infinity's sign as its scale.
+        return [0, 0, sign, (sign & 0x1000) >> 7].into_iter().for_each(|word| out.put_u16(word));
+    }
     let (sign, text) = text.strip_prefix(b"-").map_or((0, text), |rest| (NEGATIVE, rest));
     let mut parts = text.splitn(2, |byte| *byte == b'.');
     let (whole, fraction) = (parts.next().unwrap_or_default(), parts.next().unwrap_or_default());
@@ -28,10 +34,7 @@ pub fn decode(mut bytes: &[u8]) -> Option<String> {
     let sign = match bytes.try_get_u16().ok()? {
         0 => "",
         NEGATIVE => "-",
-        0xC000 => return Some("NaN".into()),
-        0xD000 => return Some("Infinity".into()),
-        0xF000 => return Some("-Infinity".into()),
-        _ => return None,
+        other => return SPECIALS.iter().find(|it| it.1 == other).map(|it| it.0.into()),
     };
     let scale = usize::from(bytes.try_get_u16().ok()?);
     let groups: Vec<u16> = (0..count)

@@ -2,7 +2,7 @@
 
 use bytes::Buf;
 use pgwire::api::Type;
-use pivotwell_calendar::{Zone, print};
+use pivotwell_calendar::{Zone, is_infinite, print};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::types::{EPOCH_DAYS, Format, MICROS_PER_DAY, array_element, arrow_type, type_size};
@@ -71,7 +71,8 @@ fn from_binary(postgres: &Type, mut bytes: &[u8]) -> Option<Value> {
         Type::DATE => print::date(i64::from(bytes.try_get_i32().ok()?) + EPOCH_DAYS, &mut out),
         Type::TIME => print::time(bytes.try_get_u64().ok()?, &mut out),
         Type::TIMESTAMP | Type::TIMESTAMPTZ => {
-            let micros = bytes.try_get_i64().ok()?.checked_add(EPOCH_DAYS * MICROS_PER_DAY)?;
+            let micros = bytes.try_get_i64().ok()?.checked_add(EPOCH_DAYS * MICROS_PER_DAY);
+            let micros = micros.filter(|at| !is_infinite(*at))?;
             print::timestamp(
                 micros,
                 (*postgres == Type::TIMESTAMPTZ).then_some(&Zone::UTC),

@@ -12,7 +12,7 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::BufMut;
 use pgwire::api::Type;
 use pgwire::messages::data::MESSAGE_TYPE_BYTE_DATA_ROW;
-use pivotwell_calendar::{Interval, Zone, print};
+use pivotwell_calendar::{Interval, Zone, days_of, micros_of, print};
 use pivotwell_dialect::{Kind, to_error};
 use pivotwell_operators::batch::{cast_strictly, change_deeply, is_json};
 use pivotwell_operators::numerics::{self, is_plain_numeric};
@@ -216,7 +216,7 @@ fn strings(array: &ArrayRef) -> Result<StringViewArray> {
         false => Ok(part),
     })
     .map_err(to_error)?;
-    let options = FormatOptions::new().with_null("NULL");
+    let options = FormatOptions::new().with_null("NULL").with_display_error(false);
     let formatter = ArrayFormatter::try_new(array, &options).map_err(unsendable)?;
     let values = (0..array.len()).map(|row| formatter.value(row).try_to_string().map(Some));
     values.collect::<Result<_, _>>().map_err(unsendable)
@@ -257,8 +257,10 @@ fn decimal(array: &ArrayRef, binary: bool) -> Result<Writer> {
 
 fn date(array: &ArrayRef, binary: bool) -> Result<Writer> {
     each::<Date32Type>(array, move |days, out| match binary {
+        true if days == i32::MAX => out.put_i32(days),
+        // This makes `-infinity` the least integer, as it is in PostgreSQL.
         true => out.put_i32(days.saturating_sub(EPOCH_DAYS as i32)),
-        false => print::date(days.into(), out),
+        false => print::date(days_of(days), out),
     })
 }
 
@@ -299,6 +301,7 @@ fn timestamp(array: &ArrayRef, binary: bool) -> Result<Writer> {
     };
     let shown_in = zone.as_deref().map(|tag| Zone::from_arrow(tag).unwrap_or_default());
     let write = move |micros: i64, out: &mut Vec<u8>| match binary {
+        true if micros == i64::MAX => out.put_i64(micros),
         true => out.put_i64(micros.saturating_sub(EPOCH_DAYS * MICROS_PER_DAY)),
         false => print::timestamp(micros, shown_in.as_ref(), out),
     };
@@ -306,7 +309,15 @@ fn timestamp(array: &ArrayRef, binary: bool) -> Result<Writer> {
         // A cast rounds towards 1970, which could move an earlier time into the next day.
         return each::<Int64Type>(array, move |nanos, out| write(nanos.div_euclid(1000), out));
     }
-    each::<Int64Type>(&cast(array, &DataType::Timestamp(TimeUnit::Microsecond, zone))?, write)
+    let tick = match unit {
+        TimeUnit::Second => 1_000_000,
+        TimeUnit::Millisecond => 1_000,
+        _ => 1,
+    };
+    let ticks = cast(array, &DataType::Int64)?;
+    let micros =
+        ticks.as_primitive::<Int64Type>().try_unary::<_, Int64Type, _>(|at| micros_of(at, tick))?;
+    each::<Int64Type>(&(std::sync::Arc::new(micros) as ArrayRef), write)
 }
 
 fn interval(array: &ArrayRef, binary: bool) -> Result<Writer> {

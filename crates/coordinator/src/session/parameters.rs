@@ -6,7 +6,6 @@
 mod frames;
 mod inexact;
 mod inference;
-mod infinite;
 mod modifiers;
 
 use std::ops::ControlFlow;
@@ -120,7 +119,6 @@ impl Binder<'_> {
     /// Binds the operands whose literal depends on what takes them.
     fn bind_operands(&self, expr: &mut Expr) -> Result<()> {
         inexact::bind(expr, self.parameters)?;
-        infinite::bind(expr, self.parameters);
         if let Some(escape) = escape_of(expr) {
             *escape = match parameter(&Expr::value(escape.clone()), self.parameters)? {
                 Some(Parameter { value: Value::Text(text), .. }) => {
@@ -250,10 +248,7 @@ fn literal(value: &Value, data_type: Option<&DataType>) -> Result<Expr> {
             return literal(&list, data_type);
         }
         Value::Text(text) if data_type.is_some_and(|it| needs_decimal(text, it)) => {
-            // Only a double can be NaN or infinite.
-            let unsigned = text.trim().trim_start_matches(['-', '+']).to_lowercase();
-            let is_special = ["nan", "inf", "infinity"].contains(&&*unsigned);
-            name = Some(if is_special { "DOUBLE" } else { "NUMERIC" }.into());
+            name = Some("NUMERIC".into());
             Expr::value(ast::Value::SingleQuotedString(text.clone()))
         }
         Value::Text(text) => {

@@ -41,7 +41,7 @@ impl Statistic {
     }
 
     /// `None` if there are too few rows.
-    fn freedom(self, count: u64) -> Option<u64> {
+    pub fn freedom(self, count: u64) -> Option<u64> {
         use Statistic::*;
         let is_of_sample = matches!(self, SampleVariance | SampleDeviation | SampleCovariance);
         count.checked_sub(is_of_sample.into()).filter(|freedom| *freedom > 0)

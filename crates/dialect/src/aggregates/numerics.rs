@@ -16,7 +16,8 @@ use super::accumulate::{Call, Total};
 use super::exact::{read_count, write_count};
 use super::floats::written;
 use crate::functions::{
-    Function, Number, Numbers, as_given, define, plain_numeric, plain_numerics, to_number,
+    Extended, Function, Number, Numbers, as_given, define, numbers, plain_numeric, plain_numerics,
+    to_number,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -25,6 +26,9 @@ pub struct NumericSum<const SQUARES: bool> {
     /// The most that it has held on the heap.
     bytes: usize,
 }
+
+/// These are counted in parts of their own, at the scales -1, -2 and -3.
+const SPECIALS: [f64; 3] = [f64::NAN, f64::INFINITY, f64::NEG_INFINITY];
 
 /// Of the values of one scale.
 #[derive(Clone, Debug, Default)]
@@ -57,21 +61,29 @@ impl<const SQUARES: bool> NumericSum<SQUARES> {
         more
     }
 
-    fn result(&self, kind: Kind) -> Result<Option<Number>> {
+    fn result(&self, kind: Kind) -> Result<Option<Extended>> {
         let parts = || self.parts.iter().filter(|part| part.count > 0);
         let count: u64 = parts().map(|part| part.count).sum();
         let total = |at: usize, times: i32| {
             let term = |part: &Part| Number::new(part.sums[at].clone(), times * part.scale);
             parts().map(term).fold(Number::default(), Number::plus)
         };
-        Ok(match kind {
+        let specials = parts().filter_map(|part| SPECIALS.get(!part.scale as usize).copied());
+        if let Some(sum) = specials.reduce(|sum, more| sum + more) {
+            return Ok(match kind {
+                Kind::Of(statistic) => statistic.freedom(count).map(|_| f64::NAN.into()),
+                _ => Some(sum.into()),
+            });
+        }
+        let finite = match kind {
             _ if count == 0 => None,
             Kind::Sum | Kind::SumBigint => Some(total(0, 1)),
             Kind::Squares => Some(total(1, 2)),
             Kind::Average => Some(total(0, 1).over(&Number::whole(count))?),
             Kind::Of(statistic) => statistic.of_numbers(count, total(0, 1), total(1, 2))?,
             other => return internal_err!("{other:?} of a numeric"),
-        })
+        };
+        Ok(finite.map(Into::into))
     }
 }
 
@@ -87,7 +99,13 @@ impl<const SQUARES: bool> Total for NumericSum<SQUARES> {
     ) -> Result<usize> {
         let values = Numbers::of(&values[0])?;
         let add = |(row, group): (usize, usize)| {
-            let Number { digits, scale } = values.get(row)?;
+            let Number { digits, scale } = match values.special(row) {
+                Some(special) => {
+                    let at = SPECIALS.iter().position(|it| *it == special).unwrap_or(0);
+                    Number { digits: BigInt::ZERO, scale: !(at as i32) }
+                }
+                None => values.get(row)?,
+            };
             let square = if SQUARES { &digits * &digits } else { BigInt::ZERO };
             Ok(totals[group].plus(match RETRACT {
                 true => Part { scale, count: u64::MAX, sums: [-digits, -square] },
@@ -136,6 +154,19 @@ impl<const SQUARES: bool> Total for NumericSum<SQUARES> {
     }
 }
 
+/// `__zero_like(value)` is a 0 with as many decimals.
+pub static ZERO_LIKE: Function = LazyLock::new(|| {
+    define(
+        "__zero_like",
+        as_given,
+        |_| Ok(plain_numeric()),
+        |args, to| {
+            let zero = |[value]: [Number; 1]| Ok(Number { digits: BigInt::ZERO, ..value });
+            numbers(args, to, zero, |_| Ok(Number::default().into()))
+        },
+    )
+});
+
 /// `__spread(aggregate, count, sum, sum of squares)` is the variance or the deviation with that name.
 pub static SPREAD: Function =
     LazyLock::new(|| define("__spread", as_given, |_| Ok(plain_numeric()), spreads));
@@ -148,10 +179,14 @@ fn spreads(args: &[ArrayRef], _: &DataType) -> Result<ArrayRef> {
         let Some(statistic) = name.and_then(super::spread_named) else {
             return internal_err!("a spread has no name");
         };
-        match counts.get(row)?.digits.try_into().unwrap_or(0) {
-            0 => Ok(None),
-            count => Ok(statistic.of_numbers(count, sums.get(row)?, squares.get(row)?)?),
-        }
+        let count = counts.get(row)?.digits.try_into().unwrap_or(0);
+        Ok(match statistic.freedom(count) {
+            None => None,
+            Some(_) if sums.special(row).is_some() => Some(Extended::Special(f64::NAN)),
+            Some(_) => {
+                statistic.of_numbers(count, sums.get(row)?, squares.get(row)?)?.map(Into::into)
+            }
+        })
     }))
 }
 

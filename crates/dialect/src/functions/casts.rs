@@ -16,10 +16,10 @@ use datafusion::logical_expr::{Expr, ScalarUDF};
 use pivotwell_protocol::{Error, SqlState};
 
 use super::conversion::cast;
-use super::decimal::{Decimal, MOST_DIGITS, Rounding};
+use super::decimal::{Decimal, Fault, MOST_DIGITS, Rounding};
 use super::number::{
-    Number, Numbers, holds_plain_numeric, is_plain_numeric, numeric_texts, plain_numeric,
-    plain_numerics, provisional_type,
+    Extended, Number, Numbers, extended, holds_plain_numeric, is_plain_numeric, numeric_texts,
+    plain_numeric, plain_numerics, provisional_type,
 };
 use super::numeric::{for_each_row, lost_float, numbers};
 use super::{Definition, Function, Kernel, as_given, define};
@@ -55,7 +55,12 @@ pub static TRIMMED: Function = LazyLock::new(|| {
 #[recursive::recursive]
 fn trimmed(values: &ArrayRef) -> Result<ArrayRef> {
     if is_plain_numeric(values.data_type()) {
-        return numbers(std::slice::from_ref(values), values.data_type(), |[it]| Ok(it.trimmed()));
+        return numbers(
+            std::slice::from_ref(values),
+            values.data_type(),
+            |[it]| Ok(it.trimmed()),
+            extended::SAME,
+        );
     }
     if !holds_plain_numeric(values.data_type()) {
         return Ok(values.clone());
@@ -150,7 +155,7 @@ impl Conversion<'_> {
     }
 
     fn to_plain(&self, values: &ArrayRef) -> Result<ArrayRef> {
-        let each = |convert: &dyn Fn(usize) -> Result<Number>| {
+        let each = |convert: &dyn Fn(usize) -> Result<Extended>| {
             let nulls = values.logical_nulls();
             plain_numerics((0..values.len()).map(|row| match &nulls {
                 Some(nulls) if nulls.is_null(row) => Ok(None),
@@ -165,15 +170,26 @@ impl Conversion<'_> {
                 let trusted = if *float == DataType::Float64 { f64::DIGITS } else { f32::DIGITS };
                 let doubles = cast(values, &DataType::Float64)?;
                 let doubles = doubles.as_primitive::<Float64Type>();
-                each(&|row| float_digits(doubles.value(row), trusted).map(Number::from))
+                each(&|row| match doubles.value(row) {
+                    finite if finite.is_finite() => {
+                        Ok(Number::from(float_digits(finite, trusted)?).into())
+                    }
+                    special => Ok(special.into()),
+                })
             }
             exact if exact.is_numeric() => {
                 let numbers = Numbers::of(&cast(values, &numeric_type(exact))?)?;
-                each(&|row| numbers.get(row))
+                each(&|row| numbers.extended(row))
             }
             _ => {
                 let texts = cast(values, &DataType::Utf8View)?;
-                each(&|row| read_number(texts.as_string_view().value(row)))
+                each(&|row| {
+                    let text = texts.as_string_view().value(row);
+                    match Extended::special(unpadded(text)) {
+                        Some(special) => Ok(special.into()),
+                        None => Ok(read_number(text)?.into()),
+                    }
+                })
             }
         }
     }
@@ -284,6 +300,9 @@ macro_rules! integer_target {
             }
 
             fn of_digits(text: &str, to: &DataType) -> Result<Self::Native> {
+                if Extended::special(text).is_some() {
+                    return Err(Fault::Special.into());
+                }
                 let whole = read_number(text)?.rounded(0, Rounding::HalfAwayFromZero);
                 whole.digits.try_into().map_err(|_| beyond(to))
             }
@@ -406,12 +425,10 @@ pub fn read_number(text: &str) -> Result<Number> {
 }
 
 fn no_number(text: &str) -> DataFusionError {
-    match unpadded(text).parse::<f64>() {
-        Ok(special) if !special.is_finite() && !text.contains(|it: char| it.is_ascii_digit()) => {
-            let message = "a numeric cannot be NaN or infinite";
-            raise(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message))
-        }
-        _ => malformed(text, &plain_numeric()),
+    match Extended::special(unpadded(text)) {
+        Some(nan) if nan.is_nan() => Fault::Special.into(),
+        Some(_) => Fault::Overflow.into(),
+        None => malformed(text, &plain_numeric()),
     }
 }
 

@@ -11,8 +11,8 @@ use pivotwell_protocol::{Error, SqlState};
 use super::decimal::{Fault, Rounding};
 use super::numeric::numbers;
 use super::{
-    Definition, Function, Numbers, TEXT, cast_like, define, failure, is_plain_numeric,
-    plain_numeric, print, to_number,
+    Definition, Function, Numbers, TEXT, cast_like, define, failure, plain_numeric, print,
+    prints_differently, to_number,
 };
 use crate::error::raise;
 
@@ -48,13 +48,20 @@ pub static FIT_DIGITS: Function = LazyLock::new(|| {
         |_| Ok(plain_numeric()),
         |args, to| {
             let exact = [to_number(&args[0], to)?, args[1].clone(), args[2].clone()];
-            numbers(&exact, to, |[value, precision, scale]| {
-                let [precision, scale] =
-                    [precision, scale].map(|it| i32::try_from(it.digits).unwrap_or(0));
-                let value = value.rounded(scale, Rounding::HalfAwayFromZero);
-                let fits = value.is_zero() || value.length() - value.scale <= precision - scale;
-                if fits { Ok(value) } else { Err(Fault::Overflow) }
-            })
+            numbers(
+                &exact,
+                to,
+                |[value, precision, scale]| {
+                    let [precision, scale] =
+                        [precision, scale].map(|it| i32::try_from(it.digits).unwrap_or(0));
+                    let value = value.rounded(scale, Rounding::HalfAwayFromZero);
+                    let fits = value.is_zero() || value.length() - value.scale <= precision - scale;
+                    if fits { Ok(value) } else { Err(Fault::Overflow) }
+                },
+                |it| {
+                    if it[0].likeness().is_nan() { Ok(it[0].clone()) } else { Err(Fault::Overflow) }
+                },
+            )
         },
     )
 });
@@ -94,7 +101,7 @@ pub static CHECK_UNIQUE: Function = LazyLock::new(|| {
             let Some(row) = repeats.values().set_indices().find(is_whole) else {
                 return Ok(Arc::new(BooleanArray::from(vec![true; repeats.len()])));
             };
-            let shown = |part| match is_plain_numeric(Array::data_type(part)) {
+            let shown = |part| match prints_differently(Array::data_type(part)) {
                 true => Ok(array_value_to_string(&print(part)?, row)?),
                 false => Ok(array_value_to_string(part, row)?),
             };

@@ -29,6 +29,8 @@ pub enum Fault {
     SquareRoot,
     Power,
     Buckets,
+    /// NaN or an infinity, where only a finite number will do.
+    Special,
 }
 
 pub type Computed<T = Decimal> = Result<T, Fault>;
@@ -48,6 +50,10 @@ impl From<Fault> for DataFusionError {
             Fault::Power => Error::new(
                 SqlState::INVALID_POWER,
                 "zero has no negative power, and a negative number no fractional one",
+            ),
+            Fault::Special => Error::new(
+                SqlState::FEATURE_NOT_SUPPORTED,
+                "only a numeric of no stated scale, or a float, can be NaN or infinite",
             ),
             Fault::Buckets => Error::new(
                 SqlState::INVALID_WIDTH_BUCKET,

@@ -42,9 +42,9 @@ pub fn of_decimals(name: &str, arguments: usize) -> Option<&'static Exact> {
     OF_DECIMALS.iter().find(|own| own.name == name && own.arguments == arguments)
 }
 
-/// A second body is for operands and a result that all have 128 bits.
+/// `$specials` is for NaN and the infinities. A second body is for operands and a result that all have 128 bits.
 macro_rules! exact {
-    ($name:literal as $own:literal, $returns:expr, |$($operand:ident),*| $body:expr $(, $short:expr)?) => {{
+    ($name:literal as $own:literal, $specials:ident, $returns:expr, |$($operand:ident),*| $body:expr $(, $short:expr)?) => {{
         const ARGUMENTS: usize = [$(stringify!($operand)),*].len();
         fn compute([$($operand),*]: [Number; ARGUMENTS]) -> Computed<Number> {
             $body
@@ -53,7 +53,7 @@ macro_rules! exact {
             $(if args.iter().map(|arg| arg.data_type()).chain([to]).all(is_short) {
                 return decimals::<ARGUMENTS>(args, to, $short);
             })?
-            numbers(args, to, compute)
+            numbers(args, to, compute, number::extended::$specials)
         };
         Exact {
             name: $name,
@@ -76,26 +76,26 @@ static OF_DECIMALS: LazyLock<Vec<Exact>> = LazyLock::new(|| {
     let whole: Returns = |types| Ok(rounded_type(&types[0], Some(0)));
     let as_fine: Returns = |types| Ok(rounded_type(&types[0], None));
     vec![
-        exact!("ceil" as "numeric_ceil", whole, |x| Ok(x.rounded(0, Up)), |[x]| Ok(x.rounded(0, Up))),
-        exact!("floor" as "numeric_floor", whole, |x| Ok(x.rounded(0, Down)), |[x]| Ok(x.rounded(0, Down))),
-        exact!("round" as "numeric_round", whole, |x| Ok(x.rounded(0, Half)), |[x]| Ok(x.rounded(0, Half))),
-        exact!("trunc" as "numeric_trunc", whole, |x| Ok(x.rounded(0, TowardZero)), |[x]| Ok(x.rounded(0, TowardZero))),
-        exact!("round" as "numeric_round_to", as_fine, |x, n| Ok(x.rounded(places(&n), Half)), |[x, n]| Ok(x.rounded(short_places(n), Half))),
-        exact!("trunc" as "numeric_trunc_to", as_fine, |x, n| Ok(x.rounded(places(&n), TowardZero)), |[x, n]| Ok(x.rounded(short_places(n), TowardZero))),
-        exact!("signum" as "numeric_sign", whole, |x| Ok(x.sign()), |[x]| Ok(Decimal::whole(x.digits.signum()))),
-        exact!("abs" as "numeric_abs", |types| Ok(types[0].clone()), |x| Ok(x.magnitude()), |[x]| Ok(Decimal { digits: x.digits.abs(), ..x })),
-        exact!("sqrt" as "numeric_sqrt", plain, |x| number::sqrt(x)),
-        exact!("exp" as "numeric_exp", plain, |x| number::exp(x)),
-        exact!("ln" as "numeric_ln", plain, |x| number::ln(x)),
-        exact!("log10" as "numeric_log10", plain, |x| number::log(Number::whole(10), x)),
-        exact!("log" as "numeric_log", plain, |base, x| number::log(base, x)),
-        exact!("power" as "numeric_power", plain, |x, y| number::power(x, y)),
-        exact!("div" as "div", widest, |x, y| x.whole_quotient(y)),
-        exact!("mod" as "numeric_mod", |types| Ok(remainder_type(types)), |x, y| x.remainder(y), |[x, y]| remainder(x, y)),
-        exact!("gcd" as "numeric_gcd", plain, |x, y| Ok(common_divisor(x, y))),
-        exact!("lcm" as "numeric_lcm", plain, |x, y| common_multiple(x, y)),
-        exact!("factorial" as "numeric_factorial", plain, |n| factorial(&n)),
-        exact!("width_bucket" as "numeric_bucket", widest, |x, a, b, n| bucket([x, a, b], n.digits)),
+        exact!("ceil" as "numeric_ceil", SAME, whole, |x| Ok(x.rounded(0, Up)), |[x]| Ok(x.rounded(0, Up))),
+        exact!("floor" as "numeric_floor", SAME, whole, |x| Ok(x.rounded(0, Down)), |[x]| Ok(x.rounded(0, Down))),
+        exact!("round" as "numeric_round", SAME, whole, |x| Ok(x.rounded(0, Half)), |[x]| Ok(x.rounded(0, Half))),
+        exact!("trunc" as "numeric_trunc", SAME, whole, |x| Ok(x.rounded(0, TowardZero)), |[x]| Ok(x.rounded(0, TowardZero))),
+        exact!("round" as "numeric_round_to", SAME, as_fine, |x, n| Ok(x.rounded(places(&n), Half)), |[x, n]| Ok(x.rounded(short_places(n), Half))),
+        exact!("trunc" as "numeric_trunc_to", SAME, as_fine, |x, n| Ok(x.rounded(places(&n), TowardZero)), |[x, n]| Ok(x.rounded(short_places(n), TowardZero))),
+        exact!("signum" as "numeric_sign", SIGN, whole, |x| Ok(x.sign()), |[x]| Ok(Decimal::whole(x.digits.signum()))),
+        exact!("abs" as "numeric_abs", MAGNITUDE, |types| Ok(types[0].clone()), |x| Ok(x.magnitude()), |[x]| Ok(Decimal { digits: x.digits.abs(), ..x })),
+        exact!("sqrt" as "numeric_sqrt", ROOT, plain, |x| number::sqrt(x)),
+        exact!("exp" as "numeric_exp", EXP, plain, |x| number::exp(x)),
+        exact!("ln" as "numeric_ln", LOGARITHM, plain, |x| number::ln(x)),
+        exact!("log10" as "numeric_log10", LOGARITHM, plain, |x| number::log(Number::whole(10), x)),
+        exact!("log" as "numeric_log", LOGARITHM, plain, |base, x| number::log(base, x)),
+        exact!("power" as "numeric_power", POWER, plain, |x, y| number::power(x, y)),
+        exact!("div" as "div", QUOTIENT, widest, |x, y| x.whole_quotient(y)),
+        exact!("mod" as "numeric_mod", REMAINDER, |types| Ok(remainder_type(types)), |x, y| x.remainder(y), |[x, y]| remainder(x, y)),
+        exact!("gcd" as "numeric_gcd", NAN, plain, |x, y| Ok(common_divisor(x, y))),
+        exact!("lcm" as "numeric_lcm", NAN, plain, |x, y| common_multiple(x, y)),
+        exact!("factorial" as "numeric_factorial", REFUSED, plain, |n| factorial(&n)),
+        exact!("width_bucket" as "numeric_bucket", REFUSED, widest, |x, a, b, n| bucket([x, a, b], n.digits)),
     ]
 });
 

@@ -4,6 +4,7 @@
 //! Any other result is rounded where PostgreSQL rounds it, to at least 16 significant digits.
 
 mod column;
+pub mod extended;
 mod powers;
 mod range;
 mod series;
@@ -22,6 +23,7 @@ pub use self::column::{
     is_plain_numeric, numeric_keys, numeric_texts, plain_numeric, plain_numerics, provisional_type,
     type_as_written, with_replaced,
 };
+pub use self::extended::Extended;
 pub use self::powers::{exp, ln, log, power, sqrt};
 pub use self::range::{RANGE_KEY, moved_range_keys};
 pub use self::series::{NUMERIC_SERIES, steps_of_series};

@@ -15,8 +15,9 @@ use pivotwell_protocol::{Error, SqlState};
 
 use super::casts::to_number;
 use super::decimal::{Computed, Decimal, Fault};
+use super::number::extended::{self, OfSpecials};
 use super::number::{
-    Number, Numbers, is_fraction, is_plain_numeric, plain_numeric, plain_numerics,
+    Extended, Number, Numbers, is_fraction, is_plain_numeric, plain_numeric, plain_numerics,
 };
 use super::{Definition, Function, Kernel, as_given, define};
 use crate::error::{out_of_range, raise};
@@ -26,43 +27,61 @@ pub const ALL: [&Function; 7] =
 
 /// `+`, `-` or `*` of two `bigint`s, two floats of one width, or two `numeric`s.
 macro_rules! checked {
-    ($args:expr, $to:expr, $op:expr, $integers:expr, $floats:expr, $numbers:expr) => {
+    ($args:expr, $to:expr, $op:expr, $integers:expr, $floats:expr, $numbers:expr, $specials:expr) => {
         match $to {
             DataType::Int64 => pairs::<Int64Type>($args, $integers, |_, _| Err(too_big())),
             DataType::Float32 => floats::<Float32Type>($args, $op, $floats),
             DataType::Float64 => floats::<Float64Type>($args, $op, $floats),
-            _ => numbers($args, $to, $numbers),
+            _ => numbers($args, $to, $numbers, $specials),
         }
     };
 }
 
 pub static ADD: Function = LazyLock::new(|| {
     operator("checked_add", |args, to| {
-        checked!(args, to, Operator::Plus, i64::overflowing_add, |a, b| a + b, |[a, b]| Ok(
-            a.plus(b)
-        ))
+        checked!(
+            args,
+            to,
+            Operator::Plus,
+            i64::overflowing_add,
+            |a, b| a + b,
+            |[a, b]| Ok(a.plus(b)),
+            extended::SUM
+        )
     })
 });
 
 pub static SUBTRACT: Function = LazyLock::new(|| {
     operator("checked_sub", |args, to| {
-        checked!(args, to, Operator::Minus, i64::overflowing_sub, |a, b| a - b, |[a, b]| Ok(
-            a.minus(b)
-        ))
+        checked!(
+            args,
+            to,
+            Operator::Minus,
+            i64::overflowing_sub,
+            |a, b| a - b,
+            |[a, b]| Ok(a.minus(b)),
+            extended::DIFFERENCE
+        )
     })
 });
 
 pub static MULTIPLY: Function = LazyLock::new(|| {
     operator("checked_mul", |args, to| {
-        checked!(args, to, Operator::Multiply, i64::overflowing_mul, |a, b| a * b, |[a, b]| Ok(
-            a.times(&b)
-        ))
+        checked!(
+            args,
+            to,
+            Operator::Multiply,
+            i64::overflowing_mul,
+            |a, b| a * b,
+            |[a, b]| Ok(a.times(&b)),
+            extended::PRODUCT
+        )
     })
 });
 
 pub static DIVIDE: Function = LazyLock::new(|| {
     operator("checked_div", |args, to| match to {
-        _ if is_plain_numeric(to) => numbers(args, to, |[a, b]| a.over(&b)),
+        _ if is_plain_numeric(to) => numbers(args, to, |[a, b]| a.over(&b), extended::QUOTIENT),
         DataType::Float32 => floats::<Float32Type>(args, Operator::Divide, |a, b| a / b),
         _ => floats::<Float64Type>(args, Operator::Divide, |a, b| a / b),
     })
@@ -172,6 +191,7 @@ pub fn numbers<const N: usize>(
     args: &[ArrayRef],
     to: &DataType,
     compute: impl Fn([Number; N]) -> Computed<Number>,
+    of_specials: OfSpecials,
 ) -> Result<ArrayRef> {
     let columns = args.iter().map(Numbers::of).collect::<Result<Vec<_>>>()?;
     let (rows, nulls) = rows_and_nulls(args);
@@ -179,11 +199,15 @@ pub fn numbers<const N: usize>(
         if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
             return Ok(None);
         }
+        if columns.iter().any(|column| column.special(row).is_some()) {
+            let operands = columns.iter().map(|column| column.extended(row));
+            return Ok(Some(of_specials(&operands.collect::<Result<Vec<_>>>()?)?));
+        }
         let mut operands: [Number; N] = std::array::from_fn(|_| Number::default());
         for (operand, column) in operands.iter_mut().zip(&columns) {
             *operand = column.get(row)?;
         }
-        Ok(Some(compute(operands)?))
+        Ok(Some(Extended::Finite(compute(operands)?)))
     };
     to_number(&plain_numerics((0..rows).map(result))?, to)
 }

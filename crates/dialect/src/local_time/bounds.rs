@@ -6,7 +6,7 @@ use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, lit};
-use pivotwell_calendar::{Civil, DAY, Field, Zone, checked_timestamp};
+use pivotwell_calendar::{Civil, DAY, Field, Zone, checked_timestamp, is_infinite};
 
 use super::is_instant;
 use crate::functions::time::CAST_TIME;
@@ -45,6 +45,7 @@ fn clocks_with<'a>(
     if call.func == *CAST_TIME {
         let (first, length) = match *constant {
             ScalarValue::Date32(days) => (midnight(days?.into())?, DAY),
+            ScalarValue::TimestampMicrosecond(Some(at), _) if is_infinite(at) => return None,
             ScalarValue::TimestampMicrosecond(clock, None) => (clock?, 1),
             ScalarValue::TimestampMicrosecond(instant, Some(_)) => {
                 let clock = zone.clock_at(instant?);

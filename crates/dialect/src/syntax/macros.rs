@@ -36,7 +36,7 @@ const MACROS: &[(&str, usize, &str)] = &[
     ("date_subtract", 2, "$1 - $2"),
     ("gen_random_uuid", 0, "CAST(uuid() AS uuid)"),
     ("generate_subscripts", 2, "unnest(CAST(generate_series(1, array_length($1, $2)) AS int[]))"),
-    ("isfinite", 1, "date_part('epoch', $1) IS NOT NULL OR NULL"),
+    ("isfinite", 1, "abs(date_part('epoch', $1)) < CAST('Infinity' AS float8)"),
     ("json_array_elements", 1, "unnest(json_elements($1))"),
     ("json_array_elements_text", 1, "unnest(json_elements_text($1))"),
     ("json_array_length", 1, "cardinality(json_elements($1))"),

@@ -19,7 +19,7 @@ use super::text::{
     collect_characters, has_own_spaces, holds_text, is_trimmed, pick_character, trimmed, width,
     with_padding,
 };
-use crate::aggregates::{SPREAD, SQUARES, SUM, is_exact_aggregate, spread_named};
+use crate::aggregates::{SPREAD, SQUARES, SUM, ZERO_LIKE, is_exact_aggregate, spread_named};
 use crate::algebra::{aggregate, columns, map_exprs, named, project, take};
 use crate::error::raise;
 use crate::functions::time::{
@@ -27,8 +27,8 @@ use crate::functions::time::{
     INTERVAL_SPAN, LONGEST, SHORTEST, holds_interval,
 };
 use crate::functions::{
-    ADD, DIVIDE, Json, KEYED, KEYED_CHARACTERS, MULTIPLY, OF_KEYED, ORDER_KEY, TO_CHARACTER,
-    TRIM_ITEMS, TRIMMED, WITHOUT_REPEATS, holds_plain_numeric, is_equal_by_key, is_ordered_by_key,
+    ADD, DIVIDE, Json, KEYED, KEYED_CHARACTERS, OF_KEYED, ORDER_KEY, TO_CHARACTER, TRIM_ITEMS,
+    TRIMMED, WITHOUT_REPEATS, holds_plain_numeric, is_equal_by_key, is_ordered_by_key,
     is_plain_numeric, numeric_type, padded_width,
 };
 
@@ -302,8 +302,7 @@ fn lost_zeros(call: &AggregateFunction, schema: &DFSchema) -> Option<AggregateFu
     };
     let mut zeros = call.clone();
     (zeros.func, zeros.params.distinct) = (SUM.clone(), false);
-    zeros.params.args =
-        vec![MULTIPLY.call(vec![value.clone(), lit(ScalarValue::Decimal128(Some(0), 1, 0))])];
+    zeros.params.args = vec![ZERO_LIKE.call(vec![value.clone()])];
     is_plain_numeric(&value.get_type(schema).ok()?).then_some(zeros)
 }
 

@@ -5,7 +5,9 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray};
-use datafusion::arrow::datatypes::{DataType, Field, TimestampNanosecondType as Nanoseconds};
+use datafusion::arrow::datatypes::{
+    DataType, Field, TimeUnit, TimestampNanosecondType as Nanoseconds,
+};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::{ScalarFunction, WindowFunctionParams};
 use datafusion::logical_expr::{
@@ -32,7 +34,10 @@ pub fn call(function: Arc<ScalarUDF>, args: Vec<Expr>, schema: &DFSchema) -> Res
 }
 
 /// `Err` gives back a call that has nothing to do with time.
-pub fn of_time(written: ScalarFunction, schema: &DFSchema) -> Result<Result<Expr, ScalarFunction>> {
+pub fn of_time(
+    mut written: ScalarFunction,
+    schema: &DFSchema,
+) -> Result<Result<Expr, ScalarFunction>> {
     let first = |is: fn(&DataType) -> bool| {
         written.args.first().is_some_and(|arg| arg.get_type(schema).is_ok_and(|it| is(&it)))
     };
@@ -45,9 +50,30 @@ pub fn of_time(written: ScalarFunction, schema: &DFSchema) -> Result<Result<Expr
         },
         "by_template" if !first(crate::functions::is_number) => function("time_to_char"),
         "generate_series" if first(DataType::is_temporal) => function("time_generate_series"),
+        name if matches!(name, "to_unixtime" | "range") || name.starts_with("to_timestamp_") => {
+            let is_range = name == "range";
+            for arg in &mut written.args {
+                *arg = checked_for_datafusion(std::mem::take(arg), is_range, schema)?;
+            }
+            return Ok(Err(written));
+        }
         _ => return Ok(Err(written)),
     };
     call(own, written.args, schema).map(Ok)
+}
+
+/// DataFusion takes infinity for a far time, and its `range` is NULL for a time that nanoseconds lack.
+fn checked_for_datafusion(arg: Expr, in_nanoseconds: bool, schema: &DFSchema) -> Result<Expr> {
+    match &arg.get_type(schema)? {
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => Ok(arg),
+        from @ DataType::Timestamp(_, zone) if in_nanoseconds => {
+            Ok(convert(arg, from, &DataType::Timestamp(TimeUnit::Nanosecond, zone.clone())))
+        }
+        DataType::Date32 | DataType::Timestamp(..) => {
+            call(function("time_finite"), vec![arg], schema)
+        }
+        _ => Ok(arg),
+    }
 }
 
 /// A cast of a constant that involves time. `None` if it must wait for the zone, or fails.

@@ -2,6 +2,7 @@
 //!
 //! DuckDB writes `infinity` and `-infinity` as the greatest integer and its negation. In nanoseconds
 //! those are also times of 2262 and 1677, and pandas means them so, so there the writer decides.
+//! Other writers may mean a far date, so only in a stored table are they taken for infinite.
 //! fastparquet writes a length of time as a time of day, which may then lie outside the day.
 
 use arrow::array::{Array, ArrayData, ArrayRef};
@@ -11,6 +12,7 @@ use pivotwell_protocol::{Error, SqlState};
 use super::files::OpenFile;
 use super::julian::in_a_day;
 use crate::footer::is_written_by;
+use crate::kernels::micros_a_tick;
 
 /// The `values` of a column that is `wanted` in some type may be in their stored form.
 pub(super) fn refuse(
@@ -23,7 +25,8 @@ pub(super) fn refuse(
         return Ok(());
     }
     let (data, location) = (values.to_data(), &file.handle.file().location);
-    if has_infinity(&data, is_written_by(file.footer.metadata().file_metadata(), "DuckDB")) {
+    let is_by_duckdb = is_written_by(file.footer.metadata().file_metadata(), "DuckDB");
+    if file.handle.file().stored.is_none() && has_infinity(&data, is_by_duckdb) {
         let what = format!("an infinite date or timestamp in column \"{name}\" of {location}");
         return Err(Error::unsupported(what).with_hint("Write NULL or a far date in its place."));
     }
@@ -49,11 +52,23 @@ fn may_hold(data_type: &DataType) -> bool {
     }
 }
 
+/// Arrow and Parquet have no infinity, and their readers would take it for a far date.
+pub fn refuse_to_export(values: &ArrayRef) -> Result<(), Error> {
+    if may_hold(values.data_type()) && has_infinity(&values.to_data(), false) {
+        return Err(Error::unsupported("giving an infinite date or timestamp as Arrow or Parquet")
+            .with_hint("Cast it to text, or select it only where isfinite() of it is true."));
+    }
+    Ok(())
+}
+
 fn has_infinity(data: &ArrayData, is_by_duckdb: bool) -> bool {
     match data.data_type() {
         DataType::Date32 => has(data, |day: i32| (day == i32::MAX) | (day == -i32::MAX)),
         DataType::Timestamp(TimeUnit::Nanosecond, _) if !is_by_duckdb => false,
-        DataType::Timestamp(..) => has(data, |at: i64| (at == i64::MAX) | (at == -i64::MAX)),
+        own @ DataType::Timestamp(..) => {
+            let [duckdbs, ours] = [i64::MAX, i64::MAX / micros_a_tick(own)].map(i64::unsigned_abs);
+            has(data, |at: i64| (at.unsigned_abs() == duckdbs) | (at.unsigned_abs() == ours))
+        }
         _ => data.child_data().iter().any(|part| has_infinity(part, is_by_duckdb)),
     }
 }

@@ -23,6 +23,7 @@ use roaring::RoaringTreemap;
 
 use super::files::OpenFile;
 use super::table_sample::Sampler;
+use crate::kernels::with_stock_casts;
 
 /// Rows of one row group that may pass. The selection covers the whole row group.
 pub(super) struct Wanted {
@@ -68,6 +69,7 @@ impl Pruner {
     /// A row matters only if it meets all of the `conditions`.
     pub fn new(fields: &SchemaRef, conditions: Vec<Arc<dyn PhysicalExpr>>) -> Self {
         let predicates = conditions.into_iter().filter_map(|filter| {
+            let filter = with_stock_casts(filter).ok()?;
             let tests = split_conjunction(&filter).into_iter().cloned();
             let filter = conjunction(tests.filter(|test| !casts_out_of_order(test, fields)));
             PruningPredicateBuilder::new().with_file_schema(fields.clone()).build(filter)

@@ -17,8 +17,8 @@ use pivotwell_dialect::{ParameterTypes, call};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::{
-    Parameter, Purpose, Value, cast, escape_of, frames, index, infinite, literal, parameter,
-    placeholder, plain_type, rewrite, sql_type,
+    Parameter, Purpose, Value, cast, escape_of, frames, index, literal, parameter, placeholder,
+    plain_type, rewrite, sql_type,
 };
 
 /// One placeholder in the text.
@@ -104,11 +104,8 @@ fn with_open_uses(
 ) -> Result<(Box<ast::Query>, Uses)> {
     frames::bind(&mut query, parameters, Purpose::Typing)?;
     rewrite(&mut query, |expr| {
-        if let Some(own @ Parameter { data_type: Some(declared), value }) =
-            parameter(expr, parameters)?
-        {
-            let has_no_literal =
-                matches!(value, Value::JustAbove(_)) || infinite::sign(own).is_some();
+        if let Some(Parameter { data_type: Some(declared), value }) = parameter(expr, parameters)? {
+            let has_no_literal = matches!(value, Value::JustAbove(_));
             let value = if has_no_literal { &Value::Null } else { value };
             *expr = literal(value, Some(declared))?;
         }

@@ -20,7 +20,7 @@ use datafusion::arrow::datatypes::{
 use datafusion::common::{Result, ScalarValue, exec_datafusion_err, internal_err};
 use num_bigint::BigInt;
 
-use super::Number;
+use super::{Extended, Fault, Number};
 use crate::functions::conversion::cast;
 
 /// Exports have it too, and so do the files of earlier versions. So a scan makes it a plain `numeric`, unless
@@ -101,14 +101,17 @@ pub(super) fn constant(text: &str) -> ScalarValue {
 }
 
 pub fn plain_numerics(
-    numbers: impl IntoIterator<Item = Result<Option<Number>>>,
+    numbers: impl IntoIterator<Item = Result<Option<impl Into<Extended>>>>,
 ) -> Result<ArrayRef> {
     let numbers = numbers.into_iter();
     let mut texts = StringBuilder::with_capacity(numbers.size_hint().0, 0);
     for number in numbers {
-        match number? {
+        match number?.map(Into::into) {
             Some(number) => {
-                write!(texts, "{}", number.within_limits()?)?;
+                if let Extended::Finite(number) = &number {
+                    number.within_limits()?;
+                }
+                write!(texts, "{number}")?;
                 texts.append_value("");
             }
             None => texts.append_null(),
@@ -126,7 +129,7 @@ pub fn numeric_texts(values: &ArrayRef) -> Result<StringArray> {
 }
 
 /// Bytes that compare as the values do: the sign, the place of the first digit, and the digits in pairs up
-/// to the last that is not zero. All that follows a minus is inverted.
+/// to the last that is not zero. All that follows a minus is inverted. NaN is above infinity.
 pub fn numeric_keys(values: &ArrayRef) -> Result<BinaryViewArray> {
     const PLACE_BIAS: i32 = 1 << 23;
     let (mut keys, mut key) = (BinaryViewBuilder::with_capacity(values.len()), Vec::new());
@@ -139,7 +142,12 @@ pub fn numeric_keys(values: &ArrayRef) -> Result<BinaryViewArray> {
         let (Some(first), Some(last)) =
             (unsigned.find(is_significant), unsigned.rfind(is_significant))
         else {
-            keys.append_value([1]);
+            keys.append_value(match text {
+                "-Infinity" => &[0, 0][..],
+                "Infinity" => &[3],
+                "NaN" => &[4],
+                _ => &[1],
+            });
             continue;
         };
         let point = unsigned.find('.').unwrap_or(unsigned.len());
@@ -181,7 +189,18 @@ impl Numbers {
         Ok(Self { values })
     }
 
+    /// The value of a row, if it is NaN or infinite.
+    pub fn special(&self, row: usize) -> Option<f64> {
+        let texts = self.values.as_string_opt::<i32>()?;
+        Extended::special(texts.value(row.min(texts.len() - 1)))
+    }
+
     /// The value of a row that is not NULL.
+    pub fn extended(&self, row: usize) -> Result<Extended> {
+        self.special(row).map_or_else(|| self.get(row).map(Into::into), |it| Ok(it.into()))
+    }
+
+    /// The same, where only a finite one will do.
     pub fn get(&self, row: usize) -> Result<Number> {
         let (values, row) = (&self.values, row.min(self.values.len() - 1));
         let digits = match values.data_type() {
@@ -191,6 +210,7 @@ impl Numbers {
                 let digits: i256 = values.as_primitive::<Decimal256Type>().value(row);
                 BigInt::from_signed_bytes_le(&digits.to_le_bytes())
             }
+            _ if self.special(row).is_some() => return Err(Fault::Special.into()),
             _ => {
                 let read = Number::parse(values.as_string::<i32>().value(row));
                 return Ok(read.ok_or_else(|| exec_datafusion_err!("a numeric is malformed"))??);

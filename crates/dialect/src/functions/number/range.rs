@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use datafusion::arrow::array::{ArrayRef, AsArray, BinaryViewArray, StringViewArray};
 use datafusion::common::Result;
 
-use super::{Number, Numbers, numeric_keys, plain_numerics};
+use super::{Extended, Number, Numbers, numeric_keys, plain_numerics};
 use crate::functions::arguments::{TEXT, strictly};
 use crate::functions::bytes::hex;
 use crate::functions::casts::read_number;
@@ -24,7 +24,11 @@ pub static RANGE_KEY: Function = LazyLock::new(|| {
         |args, _| {
             let (keys, numbers) = (numeric_keys(&args[0])?, Numbers::of(&args[0])?);
             strictly::<StringViewArray, _>(args, |row| {
-                Ok(Some(format!("{} {}", hex(keys.value(row.at)), numbers.get(row.at)?.trimmed())))
+                let value = match numbers.extended(row.at)? {
+                    Extended::Finite(number) => number.trimmed().into(),
+                    special => special,
+                };
+                Ok(Some(format!("{} {value}", hex(keys.value(row.at)))))
             })
         },
     )
@@ -37,12 +41,22 @@ pub fn moved_range_keys(
     direction: i128,
     offset: &str,
 ) -> Result<BinaryViewArray> {
-    let (sign, shift) =
-        (Number::whole(sign), read_number(offset)?.times(&Number::whole(direction)));
+    let shift = read_number(offset)?.times(&Number::whole(direction));
     let moved = |key: &str| {
         let digits = key.rsplit(' ').next().unwrap_or(key);
-        Ok(read_number(digits)?.times(&sign).plus(shift.clone()))
+        Ok(match Extended::special(digits) {
+            Some(special) => Extended::Special(special * sign as f64),
+            None => read_number(digits)?.times(&Number::whole(sign)).plus(shift.clone()).into(),
+        })
     };
     let keys = cast(keys, &TEXT)?;
-    numeric_keys(&plain_numerics(keys.as_string_view().iter().map(|it| it.map(moved).transpose()))?)
+    let keys = keys.as_string_view();
+    let moved = numeric_keys(&plain_numerics(keys.iter().map(|it| it.map(moved).transpose()))?)?;
+    // NaN has no negation, so in descending order it is put below all others.
+    let is_first = |key: Option<&str>| sign < 0 && key.is_some_and(|it| it.ends_with("NaN"));
+    Ok(keys
+        .iter()
+        .zip(&moved)
+        .map(|(key, own)| if is_first(key) { Some(&[0][..]) } else { own })
+        .collect())
 }

@@ -12,7 +12,7 @@ use datafusion::arrow::datatypes::{
 };
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::logical_expr::ColumnarValue;
-use pivotwell_calendar::{Interval, Zone};
+use pivotwell_calendar::{Interval, Zone, days_of, is_infinite};
 use pivotwell_protocol::Result as Checked;
 
 use super::{Kind, Overload};
@@ -100,12 +100,29 @@ impl<'a> Call<'a> {
         };
         let values: ScalarBuffer<i64> = match self.kinds[at] {
             Kind::Date => {
-                values.as_primitive::<Date32Type>().values().iter().map(|&it| it.into()).collect()
+                values.as_primitive::<Date32Type>().values().iter().map(|&it| days_of(it)).collect()
             }
             Kind::Time => wide().iter().map(|nanoseconds| nanoseconds / 1_000).collect(),
             _ => wide(),
         };
         move |row| values[row & mask]
+    }
+
+    /// The rows in which an argument is an infinite date or timestamp.
+    pub fn infinite_rows(&self, at: usize) -> Vec<usize> {
+        if !matches!(self.kinds[at], Kind::Date | Kind::Clock | Kind::Instant) {
+            return vec![];
+        }
+        let value = self.whole(at);
+        (0..self.rows).filter(|&row| is_infinite(value(row)) && self.is_known(row)).collect()
+    }
+
+    /// The same call, as if an argument were NULL in these rows.
+    pub fn without(&self, rows: &[usize]) -> Self {
+        let mut known: Vec<_> = (0..self.rows).map(|row| self.is_known(row)).collect();
+        rows.iter().for_each(|&row| known[row] = false);
+        let (args, session) = (self.args.clone(), self.session.clone());
+        Self { args, session, nulls: Some(known.into()), ..*self }
     }
 
     pub fn float(&self, at: usize) -> impl Fn(usize) -> f64 + use<> {

@@ -3,15 +3,17 @@
 use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray, ListArray, StringViewBuilder,
+    Array, ArrayRef, AsArray, BooleanArray, Int64Array, IntervalMonthDayNanoArray, ListArray,
+    StringViewBuilder,
 };
+use datafusion::arrow::compute::nullif;
 use datafusion::arrow::datatypes::{
-    DataType, Int64Type, IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit,
+    DataType, Date32Type, Int64Type, IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit,
 };
 use datafusion::common::Result;
 use pivotwell_calendar::{
-    DAY, Interval, SECOND, Zone, checked_date, checked_timestamp, print, read_interval, read_time,
-    read_timestamp, round_timestamp,
+    DAY, INFINITY, Interval, SECOND, Zone, checked_timestamp, date_from, days_of, is_infinite,
+    micros_of, print, read_interval, read_time, read_timestamp, round_timestamp, timestamp_from,
 };
 use pivotwell_protocol::{Error, Result as Checked, SqlState};
 
@@ -66,30 +68,37 @@ pub fn cast_time(
             cast(values, to)
         }
         (Some(Kind::Date), Some(kind @ (Kind::Clock | Kind::Instant))) => {
-            let days = wholes(&cast(values, &DataType::Date32)?)?;
-            rows.wholes(|row| {
-                let instant = zone_of(kind).instant_at(checked_timestamp(days.value(row), 0)?);
-                in_unit(checked_timestamp(0, instant)?, 0, to)
-            })
+            let days = days(values)?;
+            let midnight =
+                |days| checked_timestamp(0, zone_of(kind).instant_at(checked_timestamp(days, 0)?));
+            rows.wholes(|row| in_unit(timestamp_from(days.value(row), midnight)?, 0, to))
         }
         (Some(own @ (Kind::Clock | Kind::Instant)), Some(kind))
             if matches!(kind, Kind::Date | Kind::Time | Kind::Clock | Kind::Instant) =>
         {
             let (ticks, per_second) = (wholes(values)?, ticks_a_second(from));
-            rows.wholes(|row| {
+            let converted = rows.wholes(|row| {
                 let (micros, nanoseconds) = in_micros(ticks.value(row), per_second);
                 let clock = || zone_of(own).clock_at(micros);
                 match kind {
+                    Kind::Date if is_infinite(micros) => date_from(micros, |_| 0).map(i64::from),
                     Kind::Date => Ok(clock().div_euclid(DAY)),
                     Kind::Time => in_unit(clock().rem_euclid(DAY), 0, to),
-                    _ if kind == own => in_unit(micros, nanoseconds, to),
+                    _ if kind == own || is_infinite(micros) => in_unit(micros, nanoseconds, to),
                     _ => in_unit(
                         checked_timestamp(0, zone_of(kind).instant_at(clock()))?,
                         nanoseconds,
                         to,
                     ),
                 }
-            })
+            })?;
+            let has_no_time = |ticks| is_infinite(in_micros(ticks, per_second).0);
+            match kind {
+                Kind::Time => {
+                    Ok(nullif(&converted, &BooleanArray::from_unary(&ticks, has_no_time))?)
+                }
+                _ => Ok(converted),
+            }
         }
         (Some(own @ (Kind::Time | Kind::Span)), Some(Kind::Time | Kind::Span)) => {
             if let DataType::Interval(_) = from {
@@ -120,6 +129,10 @@ fn wholes(values: &ArrayRef) -> Result<Int64Array> {
     Ok(cast(&cast(values, &held)?, &DataType::Int64)?.as_primitive::<Int64Type>().clone())
 }
 
+fn days(dates: &ArrayRef) -> Result<Int64Array> {
+    Ok(cast(dates, &DataType::Date32)?.as_primitive::<Date32Type>().unary(days_of))
+}
+
 fn ticks_a_second(data_type: &DataType) -> i64 {
     use DataType::{Duration, Time32, Time64, Timestamp};
     match data_type {
@@ -138,7 +151,10 @@ fn ticks_a_second(data_type: &DataType) -> i64 {
 fn in_micros(ticks: i64, per_second: i64) -> (i64, i64) {
     match per_second {
         SECOND => (ticks, 0),
-        ..SECOND => (ticks.saturating_mul(SECOND / per_second), 0),
+        ..SECOND => {
+            let farthest = ticks.signum() * (INFINITY - 1);
+            (micros_of(ticks, SECOND / per_second).unwrap_or(farthest), 0)
+        }
         _ => (ticks.div_euclid(1_000), ticks.rem_euclid(1_000)),
     }
 }
@@ -147,6 +163,7 @@ fn in_micros(ticks: i64, per_second: i64) -> (i64, i64) {
 fn in_unit(micros: i64, nanoseconds: i64, to: &DataType) -> Checked<i64> {
     match ticks_a_second(to) {
         SECOND => Ok(micros),
+        per_second @ ..SECOND if is_infinite(micros) => Ok(micros / (SECOND / per_second)),
         per_second @ ..SECOND => {
             Ok(round_timestamp(micros, SECOND / per_second) / (SECOND / per_second))
         }
@@ -215,7 +232,7 @@ impl Rows<'_> {
         match kind {
             Kind::Span => self.spans(|row| read_interval(texts.value(row), None)),
             Kind::Time => self.wholes(|row| in_unit(read_time(texts.value(row))?, 0, to)),
-            Kind::Date => self.wholes(|row| checked_date(written(row)?.days).map(i64::from)),
+            Kind::Date => self.wholes(|row| written(row)?.date().map(i64::from)),
             _ => self.wholes(|row| {
                 let written = written(row)?;
                 let micros =
@@ -240,7 +257,7 @@ pub fn print_time(values: &ArrayRef, zone: Option<&Zone>) -> Result<ArrayRef> {
             })
         }
         DataType::Date32 | DataType::Date64 => {
-            let days = wholes(&cast(values, &DataType::Date32)?)?;
+            let days = days(values)?;
             Box::new(move |row, out| print::date(days.value(row), out))
         }
         DataType::Time32(_) | DataType::Time64(_) => {

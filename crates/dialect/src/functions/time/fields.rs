@@ -1,10 +1,12 @@
 //! `extract`, which is exact, `date_part`, which is a float, and `date_trunc`.
 
 use datafusion::arrow::array::ArrayRef;
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{ArrowNativeType, DataType};
 use datafusion::common::{Result, plan_err};
-use pivotwell_calendar::{Civil, DAY, Field, SECOND, checked_timestamp};
-use pivotwell_protocol::Result as Checked;
+use pivotwell_calendar::{
+    Civil, DAY, Field, SECOND, checked_timestamp, is_infinite, timestamp_from,
+};
+use pivotwell_protocol::{Error, Result as Checked};
 
 use super::Kind;
 use super::call::Call;
@@ -24,9 +26,31 @@ pub fn exact_type(field: Option<&str>, of: Kind) -> Result<DataType> {
     })
 }
 
-/// Has `finish` make the result from each row's field and its value.
+/// Has `finish` make the result from each row's field and its value, and `infinity` from the sign of
+/// a value that is infinite.
 #[inline(always)]
-fn with_values<T: datafusion::arrow::datatypes::ArrowNativeType>(
+fn with_values<T: ArrowNativeType>(
+    call: &Call,
+    infinity: fn(i64) -> Checked<T>,
+    finish: impl Fn(Field, i128, usize) -> T,
+) -> Result<ArrayRef> {
+    let mut lacking = call.infinite_rows(1);
+    let others = of_finite_values(call, finish)?;
+    if lacking.is_empty() {
+        return Ok(others);
+    }
+    let others = others.to_data();
+    let (fields, value) = (call.option(0, Field::named)?, call.whole(1));
+    lacking.retain(|&row| !fields.at(row).is_unbounded());
+    call.without(&lacking).map(|row| match is_infinite(value(row)) {
+        true => infinity(value(row).signum()),
+        false => Ok(others.buffer::<T>(0)[row]),
+    })
+}
+
+/// An infinite value counts as 1970.
+#[inline(always)]
+fn of_finite_values<T: ArrowNativeType>(
     call: &Call,
     finish: impl Fn(Field, i128, usize) -> T,
 ) -> Result<ArrayRef> {
@@ -39,7 +63,8 @@ fn with_values<T: datafusion::arrow::datatypes::ArrowNativeType>(
         let span = call.span(1);
         return call.map(|row| finish(row, fields.at(row).of_interval(span(row))));
     }
-    let (value, zone) = (call.whole(1), call.zone_of(1));
+    let (given, zone) = (call.whole(1), call.zone_of(1));
+    let value = |row| if is_infinite(given(row)) { 0 } else { given(row) };
     match (kind, fields.constant()) {
         (Kind::Date, Some(Field::Year)) => {
             call.map(|row| finish(row, Field::Year.of_date(value(row)).map(Into::into)))
@@ -61,11 +86,17 @@ fn with_values<T: datafusion::arrow::datatypes::ArrowNativeType>(
 }
 
 pub fn extract(call: &Call) -> Result<ArrayRef> {
+    let refusal = |_| {
+        Err(Error::unsupported("extracting an infinite numeric")
+            .with_hint("date_part gives it as a double, and isfinite tells which rows have one."))
+    };
     if !matches!(call.result, DataType::Decimal128(_, JULIAN_DECIMALS)) {
-        return with_values(call, |_, value, _| value);
+        return with_values(call, refusal, |_, value, _| value);
     }
     let (one, day) = (10_i128.pow(JULIAN_DECIMALS as u32), i128::from(DAY));
-    with_values(call, |_, micros, _| micros / day * one + (micros % day * one + day / 2) / day)
+    with_values(call, refusal, |_, micros, _| {
+        micros / day * one + (micros % day * one + day / 2) / day
+    })
 }
 
 /// Adds its parts in PostgreSQL's order, so as to round as it does.
@@ -73,7 +104,8 @@ pub fn date_part(call: &Call) -> Result<ArrayRef> {
     let seconds = |micros: i64| (micros / SECOND) as f64 + (micros % SECOND) as f64 / 1e6;
     let span = (call.kinds[1] == Kind::Span).then(|| call.span(1));
     let is_date = call.kinds[1] == Kind::Date;
-    with_values(call, |field, value, row| match (field, &span) {
+    let infinity = |sign| Ok(sign as f64 * f64::INFINITY);
+    with_values(call, infinity, |field, value, row| match (field, &span) {
         (Field::Epoch, Some(span)) => {
             let span = span(row);
             span.micros as f64 / 1e6
@@ -108,10 +140,9 @@ pub fn date_trunc(call: &Call) -> Result<ArrayRef> {
     let (value, zones, own) = (call.whole(1), zones.transpose()?, call.calendar_of(1));
     call.map(|row| {
         let zone = zones.as_ref().map_or(own, |zones| zones.at(row));
-        checked_timestamp(
-            0,
-            fields.at(row).truncate(value(row), zone).ok_or_else(|| unsupported(row))?,
-        )
+        timestamp_from(value(row), |at| {
+            checked_timestamp(0, fields.at(row).truncate(at, zone).ok_or_else(|| unsupported(row))?)
+        })
     })
 }
 

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, ListArray, TimestampMicrosecondArray};
 use datafusion::arrow::buffer::OffsetBuffer;
-use datafusion::arrow::datatypes::Field;
+use datafusion::arrow::datatypes::{ArrowNativeType, Field};
 use datafusion::common::Result;
 use pivotwell_calendar::{
-    DAY, HOUR, Interval, MINUTE, SECOND, Template, Zone, checked_date, checked_timestamp,
-    make_date, make_time, read_timestamp,
+    DAY, HOUR, INFINITY, Interval, MINUTE, SECOND, Template, Zone, checked_timestamp, date_from,
+    finite, make_date, make_time, read_timestamp, timestamp_from,
 };
 use pivotwell_protocol::{Error, Result as Checked, SqlState};
 
@@ -61,6 +61,9 @@ pub const OVERLOADS: &[Overload] = &[
     of("justify_hours", &[Span], Span, |call| change(call, Interval::justify_hours)),
     of("justify_days", &[Span], Span, |call| change(call, Interval::justify_days)),
     of("justify_interval", &[Span], Span, |call| change(call, Interval::justify)),
+    of("time_finite", &[Date], Date, |call| only_finite(call, |days| days as i32)),
+    of("time_finite", &[Clock], Clock, |call| only_finite(call, |micros| micros)),
+    of("time_finite", &[Instant], Instant, |call| only_finite(call, |micros| micros)),
     of("age", &[Instant, Instant], Span, age),
     of("age", &[Clock, Clock], Span, age),
     of("extract", &[Text, Instant], Exact, extract),
@@ -111,6 +114,11 @@ fn signed<const SIGN: i64>(span: Interval) -> Checked<Interval> {
     if SIGN < 0 { span.negated() } else { Ok(span) }
 }
 
+fn only_finite<T: ArrowNativeType>(call: &Call, as_held: fn(i64) -> T) -> Result<ArrayRef> {
+    let value = call.whole(0);
+    call.map(|row| finite(value(row)).map(as_held))
+}
+
 fn add_spans<const SIGN: i64>(call: &Call) -> Result<ArrayRef> {
     let (left, right) = (call.span(0), call.span(1));
     call.spans(|row| left(row).plus(signed::<SIGN>(right(row))?))
@@ -135,8 +143,11 @@ pub fn round_micros(micros: i64, decimals: u64) -> i64 {
 }
 
 fn add_days<const SIGN: i64>(call: &Call) -> Result<ArrayRef> {
-    let (left, right) = (call.whole(0), call.whole(1));
-    call.map(|row| checked_date(left(row).saturating_add(right(row).saturating_mul(SIGN))))
+    let (date, count) = sides(call, Date);
+    let (date, count) = (call.whole(date), call.whole(count));
+    call.map(|row| {
+        date_from(date(row), |days| days.saturating_add(count(row).saturating_mul(SIGN)))
+    })
 }
 
 fn shift<const SIGN: i64>(call: &Call) -> Result<ArrayRef> {
@@ -144,8 +155,10 @@ fn shift<const SIGN: i64>(call: &Call) -> Result<ArrayRef> {
     let (span, value, zone) = (call.span(span), call.whole(start), call.calendar_of(start));
     match call.kinds[start] {
         Time => call.times(|row| Ok((value(row) + span(row).micros % DAY * SIGN).rem_euclid(DAY))),
-        Date => call
-            .map(|row| signed::<SIGN>(span(row))?.after(checked_timestamp(value(row), 0)?, zone)),
+        Date => call.map(|row| {
+            let midnight = timestamp_from(value(row), |days| checked_timestamp(days, 0))?;
+            signed::<SIGN>(span(row))?.after(midnight, zone)
+        }),
         _ => call.map(|row| signed::<SIGN>(span(row))?.after(value(row), zone)),
     }
 }
@@ -153,18 +166,19 @@ fn shift<const SIGN: i64>(call: &Call) -> Result<ArrayRef> {
 fn at_time(call: &Call) -> Result<ArrayRef> {
     let (date, time) = sides(call, Date);
     let (date, time) = (call.whole(date), call.whole(time));
-    call.map(|row| checked_timestamp(date(row), time(row)))
+    call.map(|row| timestamp_from(date(row), |days| checked_timestamp(days, time(row))))
 }
 
 fn days_between(call: &Call) -> Result<ArrayRef> {
     let (end, start) = (call.whole(0), call.whole(1));
-    call.map(|row| Ok((end(row) - start(row)) as i32))
+    call.map(|row| Ok((finite(end(row))? - finite(start(row))?) as i32))
 }
 
 fn time_between(call: &Call) -> Result<ArrayRef> {
     let (end, start, has_days) = (call.whole(0), call.whole(1), call.kinds[0] != Time);
     call.spans(|row| {
-        let passed = Interval::new(0, 0, i128::from(end(row)) - i128::from(start(row)))?;
+        let passed =
+            Interval::new(0, 0, i128::from(finite(end(row))?) - i128::from(finite(start(row))?))?;
         Ok(if has_days { Interval::elapsed(passed.micros) } else { passed })
     })
 }
@@ -196,16 +210,18 @@ fn date_bin(call: &Call) -> Result<ArrayRef> {
 fn at_time_zone(call: &Call) -> Result<ArrayRef> {
     let (zones, value) = (call.option(0, Zone::find)?, call.whole(1));
     let convert = if call.kinds[1] == Instant { Zone::clock_at } else { Zone::instant_at };
-    call.map(|row| checked_timestamp(0, convert(zones.at(row), value(row))))
+    call.map(|row| {
+        timestamp_from(value(row), |at| checked_timestamp(0, convert(zones.at(row), at)))
+    })
 }
 
 fn at_offset(call: &Call) -> Result<ArrayRef> {
     let (east, value) = (call.span(0), call.whole(1));
     let tick = if call.kinds[1] == Instant { SECOND } else { -SECOND };
     call.map(|row| match east(row) {
-        Interval { months: 0, days: 0, micros } => {
-            checked_timestamp(0, value(row).saturating_add(micros / SECOND * tick))
-        }
+        Interval { months: 0, days: 0, micros } => timestamp_from(value(row), |at| {
+            checked_timestamp(0, at.saturating_add(micros / SECOND * tick))
+        }),
         _ => Err(invalid("an interval time zone must not include months or days")),
     })
 }
@@ -268,14 +284,15 @@ fn to_char(call: &Call) -> Result<ArrayRef> {
         return call.texts(|row, out| templates.at(row).format_interval(span(row), out));
     }
     let (value, zone) = (call.whole(0), call.zone_of(0));
-    call.texts(|row, out| templates.at(row).format(value(row), zone, out))
+    call.without(&call.infinite_rows(0))
+        .texts(|row, out| templates.at(row).format(value(row), zone, out))
 }
 
 fn by_template(call: &Call) -> Result<ArrayRef> {
     let (text, templates) = (call.text(0), call.option(1, |text| Ok(Template::new(text)))?);
     let written = |row: usize| templates.at(row).parse(text(row));
     match *call.result == Date.data_type() {
-        true => call.map(|row| checked_date(written(row)?.days)),
+        true => call.map(|row| written(row)?.date()),
         false => call.map(|row| written(row)?.instant(call.session_zone())),
     }
 }
@@ -285,6 +302,9 @@ fn from_epoch(call: &Call) -> Result<ArrayRef> {
     // PostgreSQL rounds the seconds since 2000.
     const DAYS_TO_2000: i64 = 10_957;
     let instant = |seconds: f64| {
+        if seconds.is_infinite() {
+            return Ok(seconds.signum() as i64 * INFINITY);
+        }
         let micros = in_micros(seconds - (DAYS_TO_2000 * DAY / SECOND) as f64);
         checked_timestamp(DAYS_TO_2000, micros.clamp(i64::MIN.into(), i64::MAX.into()) as i64)
     };
@@ -311,7 +331,7 @@ fn series(call: &Call) -> Result<ArrayRef> {
         let steps = ((i128::from(end) - i128::from(value)) / step.length()).clamp(0, 1 << 50);
         crate::size::check(call.rows, size_of::<i64>() * (values.len() + steps as usize))?;
         while value == end || (value < end) == (step.length() > 0) {
-            values.push(value);
+            values.push(finite(value).map_err(raise)?);
             lengths[row] += 1;
             crate::size::check(call.rows, size_of::<i64>() * values.len())?;
             value = step.after(value, call.calendar_of(0)).map_err(raise)?;

@@ -12,7 +12,7 @@ use arrow::datatypes::{
 use datafusion::common::{Result, ScalarValue, internal_err, not_impl_err};
 use datafusion::logical_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits};
 use datafusion::physical_expr::PhysicalSortExpr;
-use pivotwell_calendar::{Interval, Zone};
+use pivotwell_calendar::{INFINITY, Interval, Zone};
 use pivotwell_dialect::moved_range_keys;
 
 use super::Boundaries;
@@ -153,7 +153,7 @@ fn moved(keys: &ArrayRef, sign: i128, offset: Option<&ScalarValue>) -> Result<Ve
             let span = if sign < 0 { span.negated() } else { Ok(span) };
             let place = |&key: &i64| {
                 let sum = span.as_ref().ok().and_then(|span| span.after(key, &zone).ok());
-                sum.map_or(sign * NULLS, i128::from)
+                sum.unwrap_or(sign as i64 * (INFINITY - 1)).into()
             };
             keys.map(place).collect()
         }

@@ -10,7 +10,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use iceberg::expr::{Predicate, Reference};
 use iceberg::spec::{Datum, PrimitiveLiteral, PrimitiveType, Schema, TableMetadata, Transform};
-use pivotwell_calendar::DAY;
+use pivotwell_calendar::{DAY, days_of, is_infinite};
 
 use super::normal_form::NormalForm;
 
@@ -132,6 +132,8 @@ fn datum(value: &Expr, kind: &PrimitiveType) -> Option<Datum> {
         (Value::Boolean(Some(truth)), Kind::Boolean) => Datum::bool(*truth),
         (Value::Int32(Some(number @ LEAST_INT..)), Kind::Long) => Datum::long(*number),
         (Value::Int64(Some(number @ LEAST_LONG..)), Kind::Long) => Datum::long(*number),
+        (Value::Date32(Some(days)), _) if is_infinite(days_of(*days)) => return None,
+        (Value::TimestampMicrosecond(Some(at), _), _) if is_infinite(*at) => return None,
         (Value::Date32(Some(days)), Kind::Date) => Datum::date(*days),
         (Value::TimestampMicrosecond(Some(at), None), Kind::Timestamp) => {
             Datum::timestamp_micros(*at)
