@@ -8,8 +8,8 @@ use num_bigint::BigInt;
 
 use super::wide::Wide;
 use super::{
-    Computed, Fault, GROUP, MOST_ROUNDED_DECIMALS, MOST_WHOLE_DIGITS, Number, power_of_ten, ratio,
-    shifted,
+    Computed, Fault, GROUP, MOST_ROUNDED_DECIMALS, MOST_WHOLE_DIGITS, Number, Rounding,
+    power_of_ten, ratio, shifted,
 };
 
 /// A whole power is computed exactly, unless that takes more digits than these and than its result.
@@ -153,7 +153,12 @@ fn magnitude_of_logarithm(value: &Number) -> Computed<i32> {
     Ok(match excess_if_near_one(value) {
         Some(excess) if excess.is_zero() => 0,
         Some(excess) => excess.length() - 1 - excess.scale,
-        None => estimate_of_logarithm(value).abs().log10() as i32,
+        None => {
+            // PostgreSQL reads two groups of digits, which decides for a logarithm such as 100.
+            let places = (GROUP * (1 - value.leading_group().0)).min(value.scale);
+            let read = value.clone().rounded(places, Rounding::TowardZero);
+            estimate_of_logarithm(&read).abs().log10() as i32
+        }
     })
 }
 
