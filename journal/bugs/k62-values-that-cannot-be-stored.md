@@ -20,7 +20,7 @@ product would need a check. For the same reason `round` of a NaN and `extract(ye
 PostgreSQL counts from 2000. To move the origin would change every file and every Arrow client, so neither was built. Both are explicit errors.
 
 **Tests.** `tests/bugs/test_infinity.py`, and `test_k62_…` in `tests/bugs/test_parameters.py`, of which two cases are expected to fail.
-With a quarter of its dates and numerics drawn from these values, the fuzzer of expressions found no other value or type in 165,000 cases.
+With a quarter of its dates and numerics drawn from these values, the fuzzer of expressions found no other value or type in 65,000 cases.
 
 **Cost.** Casts between dates and timestamps run in a kernel of our own, and each plain `numeric` is checked for a last letter. Neither was timed.
 An earlier version refuses a stored infinite date with 0A000, reads that of a `timestamp(0)` or `(3)` as a time of 294247, and cannot compute with a stored NaN.

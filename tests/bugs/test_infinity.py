@@ -124,7 +124,12 @@ def test_k62_no_other_program_is_given_one_as_a_finite_value(cluster, both, tmp_
 
 @pytest.mark.parametrize(
     "call",
-    ["to_unixtime(at)", "to_timestamp_micros(millis)", "range(at, at, interval '1 day')", "age(at)"],
+    [
+        "to_unixtime(at)",
+        "to_timestamp_micros(millis)",
+        "range(at, at, interval '1 day')",
+        "age(at)",
+    ],
 )
 def test_k62_no_function_takes_one_for_a_far_time(both, call):
     assert outcome(both[0], f"SELECT {call} FROM latest") in ("22000", "22008")

@@ -84,3 +84,23 @@ def test_q117_a_shared_timestamp_rounds_only_if_both_sides_do(engines, other):
 def test_q119_an_integer_beside_a_numeric_is_printed_without_decimals(engines, operation):
     rows = f"SELECT id AS x FROM amounts {operation} SELECT price FROM amounts WHERE id < 3"
     assert_same(engines, f"SELECT x::text FROM ({rows}) z")
+
+
+@cases(
+    product="SELECT v * '2', '0.5' * v, '0.145'::numeric * '1e30' FROM amounts",
+    average="SELECT avg(price) * '2' FROM amounts",
+    choice="SELECT CASE WHEN id = 1 THEN '1.25' ELSE price END * 2 FROM amounts",
+    sum="SELECT sum(CASE WHEN k = 1 THEN '0' WHEN k = 2 THEN id END) FROM amounts",
+    date="SELECT CASE WHEN k = 1 THEN '2021-01-03' ELSE date '2020-01-01' END - 1 FROM amounts",
+    append="SELECT array_append(ARRAY[date '2020-01-01'], '2020-01-02')",
+    parameter="PREPARE q125 AS SELECT log(2, $1), log($2, $3); EXECUTE q125(8, 3, 9)",
+    prepend="SELECT array_prepend(id, '{1}') FROM amounts",
+)
+def test_q125_a_quoted_constant_takes_the_type_of_what_it_meets(engines, sql):
+    assert_same(engines, sql)
+
+
+@pytest.mark.parametrize("call", ["ln({})", "log({})", "log(2, {})", "log({}, 2)", "{} ^ 0.5"])
+def test_q126_a_logarithm_near_a_power_of_ten_has_postgresqls_decimals(engines, call):
+    powers = "unnest(ARRAY[-1000, -100, -10, -1, 1, 10, 100, 1000]) z (n)"
+    assert_same(engines, f"SELECT n, {call.format('exp(n::numeric)')} FROM {powers}")

@@ -6,7 +6,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ExprSchema, Result};
 use datafusion::functions::core::expr_fn::get_field;
-use datafusion::logical_expr::{Expr, ExprSchemable, Operator, binary_expr, cast, lit};
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator, binary_expr, cast, lit};
 use pivotwell_protocol::Error;
 
 use crate::error::raise;
@@ -103,8 +103,23 @@ impl Kinds<'_> {
         if self.suits(&value, kind) { mark(value, kind.name()) } else { value }
     }
 
+    /// The planner gives a `CASE` the type of its first result, and would take a quoted one for text.
+    fn leave_untyped(&self, case: &mut Case) {
+        let results = case.when_then_expr.iter_mut().map(|(_, result)| result);
+        let (quoted, others): (Vec<_>, Vec<_>) =
+            results.chain(&mut case.else_expr).partition(|it| is_quoted(it));
+        let is_scalar = |own: DataType| own.is_primitive() || own == DataType::Boolean;
+        if !quoted.is_empty() && others.iter().any(|it| it.get_type(self.row).is_ok_and(is_scalar))
+        {
+            quoted.into_iter().for_each(|it| **it = UNTYPED.call(vec![std::mem::take(it)]));
+        }
+    }
+
     /// One node, whose operands are done.
     fn part(&self, mut expr: Expr) -> Result<Expr> {
+        if let Expr::Case(case) = &mut expr {
+            self.leave_untyped(case);
+        }
         let mut kind = None;
         expr.apply_children(|operand| {
             kind = kind.or(kind_of(operand, self.row));

@@ -184,7 +184,7 @@ fn leave_untyped(expr: &mut Expr) {
         Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
             if matches!(
                 &*name.to_string().to_lowercase(),
-                "coalesce" | "greatest" | "least" | "nullif"
+                "array_append" | "array_prepend" | "coalesce" | "greatest" | "least" | "nullif"
             ) =>
         {
             list.args.iter_mut().filter_map(unnamed).collect()

@@ -17,10 +17,11 @@ use datafusion::sql::sqlparser::ast::{
 use super::arrays;
 use crate::functions::time::{self, INTERVAL};
 use crate::functions::{
-    Json, MOST_DIGITS, MULTIPLY, PROVISIONAL, PROVISIONAL_NUMERIC, UNTYPED, UUID, plain_numeric,
-    written_cast,
+    Json, MOST_DIGITS, MULTIPLY, PROVISIONAL, PROVISIONAL_NUMERIC, TO_NUMERIC, UNTYPED, UUID,
+    plain_numeric, written_cast,
 };
 use crate::names::folded;
+use crate::typing::is_quoted;
 
 /// The name of the final type of a plain `numeric`.
 pub const PLAIN_NUMERIC: &str = "__numeric";
@@ -116,6 +117,11 @@ impl ExprPlanner for Hooks {
             Ok(DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale)) => i32::from(scale),
             _ => 0,
         };
+        // It takes a quoted constant to have the scale of the other factor.
+        let decimals = || match [&pair.left, &pair.right] {
+            [quoted, other] | [other, quoted] if is_quoted(quoted) => 2 * scale(other),
+            [left, right] => scale(left) + scale(right),
+        };
         Ok(PlannerResult::Planned(match &pair.op {
             Eq | NotEq | Lt | LtEq | Gt | GtEq => {
                 let left = read_as(pair.left, &pair.right, schema);
@@ -126,8 +132,9 @@ impl ExprPlanner for Hooks {
                 return arrays::operator(pair, schema);
             }
             // The planner refuses a product of more decimals than a type can have.
-            BinaryOperator::Multiply if scale(&pair.left) + scale(&pair.right) > MOST_DIGITS => {
-                PROVISIONAL.call(vec![MULTIPLY.call(vec![pair.left, pair.right])])
+            BinaryOperator::Multiply if decimals() > MOST_DIGITS => {
+                let read = |it| if is_quoted(&it) { TO_NUMERIC.call(vec![it]) } else { it };
+                PROVISIONAL.call(vec![MULTIPLY.call(vec![read(pair.left), read(pair.right)])])
             }
             _ if is_beyond_decimals(&pair, schema) => {
                 let [left, right] =

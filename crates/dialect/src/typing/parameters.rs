@@ -126,6 +126,14 @@ impl ParameterTypes {
                 self.demand(all, &plain_numeric());
                 self.leave_open(&call.args)
             }
+            ("log", both @ [_, _])
+                if !both
+                    .iter()
+                    .filter_map(|it| self.known_type(it, schema))
+                    .any(|it| it.is_floating()) =>
+            {
+                self.demand(both, &plain_numeric())
+            }
             (name, all) if name == "div" || name.starts_with("numeric_") => {
                 self.demand(all, &plain_numeric())
             }
