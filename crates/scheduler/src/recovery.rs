@@ -398,7 +398,10 @@ impl Run {
         }
         self.stop_readers(cx, &places.iter().map(|&(id, at)| (id, [at].into())).collect());
         self.ledger.set(output.stage, output.slice, Slice::Waiting);
-        self.dismiss(cx, vec![(output.attempt, output.holder)]);
+        // Its worker may only be silent, and a client that is in the middle of a page needs that very one.
+        if self.releases.pages().all(|(page, _)| page.attempt != output.attempt) {
+            self.dismiss(cx, vec![(output.attempt, output.holder)]);
+        }
         self.totals.attempts_retried += 1;
     }
 }

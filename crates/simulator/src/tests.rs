@@ -90,6 +90,11 @@ fn a_page_lost_with_its_worker_and_its_coordinator_is_replaced_or_else_an_error(
 }
 
 #[test]
+fn r13_a_silent_worker_keeps_a_page_whose_marks_are_made_again() {
+    simulate_takeovers(10_014_210).unwrap();
+}
+
+#[test]
 fn poison_is_found_and_the_queries_beside_it_finish() {
     let runs = (0..1500).into_par_iter().map(simulate_poison);
     let reached = runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap().0;
