@@ -428,3 +428,34 @@ def test_a25_a_few_wide_rows_are_not_moved_on_the_catalogs_word(tmp_path, lie):
         assert result.rows == [(300, 300)]
         # The documents have 38 MB.
         assert result.record.bytes_shuffled + result.record.bytes_broadcast < 10e6
+
+
+#: Round d of each has the numbers from 2^d to 2^(d+1) - 1, and `endless` has no last one.
+ROUNDS = """
+    WITH RECURSIVE endless(n, d) AS (
+        SELECT id, 0 FROM staff WHERE id = 1
+        UNION ALL SELECT (2 * n + id - 1) % 1000000007, d + 1 FROM endless JOIN staff ON id <= 2
+    ), tree(n, d) AS (
+        SELECT id, 0 FROM staff WHERE id = 1
+        UNION SELECT id, d + 1 FROM tree JOIN staff ON id / 2 = n
+    )
+"""
+
+
+@pytest.mark.parametrize("settings", [{}, {"adaptive": "off"}, {"pivot_chaos": 7}], ids=str)
+def test_a32_a_recursion_is_read_round_by_round(tmp_path, settings):
+    depths = [n.bit_length() - 1 for n in range(1, 256)]
+    cases = {
+        "SELECT d FROM tree": depths,
+        "SELECT d + 1 FROM tree WHERE n % 2 = 0": [d + 1 for d in depths[1::2]],
+        "SELECT d FROM tree OFFSET 100": depths[100:],
+        "SELECT d FROM tree LIMIT 1000": depths,
+        "SELECT d FROM endless LIMIT 40": depths[:40],
+        "SELECT d FROM endless WHERE n % 2 = 0 LIMIT 9 OFFSET 10": depths[1::2][10:19],
+        "SELECT sum(d) FROM (SELECT * FROM endless LIMIT 17) e JOIN staff ON id = n": [
+            sum(depths[:17])
+        ],
+    }
+    with running(tmp_path, 3, 2, staff="SELECT i AS id FROM range(1, 256) t(i)") as (_, client):
+        for (sql, expected), _ in itertools.product(cases.items(), range(4)):
+            assert [d for (d,) in client.run(ROUNDS + sql, **settings).rows] == expected, sql

@@ -208,7 +208,7 @@ impl Facts {
                 .flat_map(|column| match column.1 {
                     Value::Column(source) => vec![source],
                     Value::Expr(expr) => read(expr),
-                    Value::Null => Vec::new(),
+                    Value::Null | Value::Number(_) => Vec::new(),
                 })
                 .collect(),
             Operator::PartialAggregate(aggregate) => {

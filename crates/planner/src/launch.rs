@@ -22,6 +22,7 @@ use pivotwell_protocol::{
 
 use self::demand::{CHEAP_WORK, Demand, awaits_filter};
 use crate::adapt::{self, Gate};
+use crate::facts::Facts;
 use crate::forecast::{Flow, Forecast};
 use crate::legality;
 use crate::pipeline::{Cut, Pipeline};
@@ -244,8 +245,9 @@ impl Planner {
             let input = Plan::union(ready);
             let columns: Vec<_> = input.columns().intersection(demand.needed).copied().collect();
             let mut filling = self.new_filling(input, storage.layout.clone(), columns);
+            let enough = storage.reader.and_then(|reader| enough_for(reader, &self.facts));
             let exchange = self.facts.exchange_mut(filling.exchange);
-            exchange.enough = storage.reader.and_then(enough_for);
+            exchange.enough = enough;
             exchange.has_one_reader = storage.reader.is_some();
             filling.sketched = demand.keys.clone();
             self.fill(&mut filling, false);
@@ -404,9 +406,15 @@ impl Planner {
     }
 }
 
-fn enough_for(operator: &Operator) -> Option<Rows> {
+fn enough_for(operator: &Operator, facts: &Facts) -> Option<Rows> {
     match operator {
         Operator::Limit { skip, fetch } => fetch.map(|fetch| Rows(fetch.saturating_add(*skip))),
+        // No row that is still to come could be sorted before those that have.
+        Operator::Sort { keys, fetch }
+            if keys.first().is_some_and(|key| facts.round_numbers.contains(&key.column)) =>
+        {
+            fetch.map(Rows)
+        }
         _ => None,
     }
 }

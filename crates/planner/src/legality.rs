@@ -119,7 +119,7 @@ pub fn filter_column_below(operator: &Operator, column: ColumnId) -> Option<Colu
         Operator::Filter(_) => Some(column),
         Operator::Project(columns) => match columns.iter().find(|output| output.0 == column)?.1 {
             Value::Column(source) => Some(source),
-            Value::Expr(_) | Value::Null => None,
+            Value::Expr(_) | Value::Null | Value::Number(_) => None,
         },
         Operator::PartialAggregate(aggregate) | Operator::FinalAggregate(aggregate) => {
             (aggregate.sets.is_none() && aggregate.keys.contains(&column)).then_some(column)

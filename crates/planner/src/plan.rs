@@ -169,6 +169,12 @@ pub struct Recursive {
     pub columns: Vec<ColumnId>,
     /// For `UNION` without `ALL`: the columns that are compared, and the rows of all earlier rounds.
     pub seen: Option<(Vec<ColumnId>, Vec<Blocks>)>,
+    /// The column for the number of a row's round, and the number of `round`.
+    pub number: (ColumnId, i64),
+    /// Its rounds are numbered, and are read one after another.
+    pub is_ordered: bool,
+    /// The round before is still being read, so this one may run but not yet be handed on.
+    pub is_early: bool,
 }
 
 impl Default for Plan {
@@ -255,7 +261,10 @@ impl Plan {
             ),
             Self::Filling(filling) => to.extend(&filling.columns),
             Self::Awaited(_, columns) => to.extend(columns),
-            Self::Recursive(recursive) => to.extend(&recursive.columns),
+            Self::Recursive(recursive) => {
+                to.extend(&recursive.columns);
+                to.extend(recursive.is_ordered.then_some(recursive.number.0));
+            }
         }
     }
 

@@ -107,6 +107,8 @@ pub enum Relation {
         /// For `UNION` without `ALL`: the columns that tell whether a row is new. If these are not
         /// all, neither `seed` nor `step` yields two rows that agree in them.
         distinct: Option<Vec<ColumnId>>,
+        /// A `bigint` that nothing defines or reads, in which the planner may number the rounds.
+        number: ColumnId,
     },
     /// Each pair is an id of this reader's own and the column of the recursive relation it reads.
     LastRound {

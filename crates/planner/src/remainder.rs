@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::ops::Range;
 
-use pivotwell_protocol::{Error, ExchangeId, JoinKind, Side, StageId, Strategy};
+use pivotwell_protocol::{Error, ExchangeId, JoinKind, Operator, Side, StageId, Strategy, Value};
 
 use crate::facts::restricted;
 use crate::legality;
@@ -128,7 +128,11 @@ impl Planner {
                 None => return false,
             },
             Plan::Union(inputs) => {
-                return self.merge_union(inputs).map(|merged| *plan = merged).is_some();
+                let Some(mut merged) = self.merge_union(inputs) else { return false };
+                if let Plan::Recursive(alone) = &mut merged {
+                    alone.is_early = false;
+                }
+                merged
             }
             Plan::Apply(apply)
                 if apply.input.is_empty() && !legality::yields_without_input(&apply.operator) =>
@@ -179,9 +183,14 @@ impl Planner {
 
     /// Once a round is sealed, the recursion is that round together with a recursion from the next.
     fn next_round(&mut self, recursive: &Recursive) -> Option<Plan> {
-        let parts = recursive.round.sealed_parts()?;
-        let Recursive { step, columns, seen, .. } = recursive;
-        let done = Plan::sealed(parts.clone(), columns.clone());
+        let parts = recursive.round.sealed_parts().filter(|_| !recursive.is_early)?;
+        let &Recursive { ref step, ref columns, ref seen, number, is_ordered, .. } = recursive;
+        let mut done = Plan::sealed(parts.clone(), columns.clone());
+        if is_ordered {
+            let own = columns.iter().map(|&column| (column, Value::Column(column)));
+            let all = own.chain([(number.0, Value::Number(number.1))]);
+            done = done.apply(Operator::Project(all.collect()));
+        }
         if parts.is_empty() {
             return Some(done);
         }
@@ -207,7 +216,15 @@ impl Planner {
                 false,
             );
         }
-        let rest = Recursive { round, step: step.clone(), columns: columns.clone(), seen };
+        let rest = Recursive {
+            round,
+            step: step.clone(),
+            columns: columns.clone(),
+            seen,
+            number: (number.0, number.1 + 1),
+            is_ordered,
+            is_early: is_ordered,
+        };
         Some(Plan::Union(vec![done, Plan::Recursive(Box::new(rest))]))
     }
 }

@@ -4,7 +4,7 @@ mod projections;
 
 use pivotwell_protocol::{
     Aggregate, ColumnId, ExprId, FileRows, JoinId, JoinKey, JoinKind, Layout, Operator, Side,
-    Strategy, TableId, Value,
+    SortKey, Strategy, TableId, Value,
 };
 
 use crate::facts::Facts;
@@ -32,7 +32,11 @@ impl Translator<'_> {
             Relation::Sort { input, keys } => self
                 .plan(*input)
                 .apply_after(Layout::Sorted(keys.clone()), Operator::Sort { keys, fetch: None }),
-            relation => self.plan(relation),
+            relation => {
+                let mut plan = self.plan(relation);
+                order_rounds(&mut plan);
+                plan
+            }
         }
     }
 
@@ -98,7 +102,7 @@ impl Translator<'_> {
             }
             Relation::Shared { index, columns } => self.renamed(Awaited::Shared(index), &columns),
             Relation::LastRound { columns } => self.renamed(Awaited::LastRound, &columns),
-            Relation::Recursive { seed, step, columns, distinct } => {
+            Relation::Recursive { seed, step, columns, distinct, number } => {
                 let (mut round, step) = (self.plan(*seed), self.plan(*step));
                 if distinct.is_some() {
                     round = deduplicated(round, &columns);
@@ -108,6 +112,9 @@ impl Translator<'_> {
                     step,
                     columns,
                     seen: distinct.map(|keys| (keys, Vec::new())),
+                    number: (number, 0),
+                    is_ordered: false,
+                    is_early: false,
                 }))
             }
         }
@@ -162,7 +169,7 @@ impl Translator<'_> {
                         self.facts.derive(column, source);
                     }
                 }
-                Value::Null => {}
+                Value::Null | Value::Number(_) => {}
             }
         }
         input.apply(Operator::Project(columns))
@@ -192,11 +199,34 @@ impl Translator<'_> {
                 plan.apply_after(together, sort).apply(limit)
             }
             input @ Relation::Limit { .. } => self.plan(input).apply(limit),
-            input => self
-                .plan(input)
-                .apply(Operator::Limit { skip: 0, fetch: most })
-                .apply_after(together, limit),
+            input => {
+                let mut plan = self.plan(input);
+                let number = order_rounds(&mut plan);
+                let plan = plan.apply(Operator::Limit { skip: 0, fetch: most });
+                let Some(column) = number else { return plan.apply_after(together, limit) };
+                self.facts.round_numbers.insert(column);
+                let keys = vec![SortKey { column, descending: false, nulls_first: false }];
+                plan.apply_after(together, Operator::Sort { keys, fetch: most }).apply(limit)
+            }
         }
+    }
+}
+
+/// If `plan` only filters and projects a recursion, has it yield one round after another, as
+/// PostgreSQL does. Returns the column that it then has for their numbers.
+fn order_rounds(plan: &mut Plan) -> Option<ColumnId> {
+    match plan {
+        Plan::Recursive(recursive) => {
+            recursive.is_ordered = true;
+            Some(recursive.number.0)
+        }
+        Plan::Apply(apply) => match &mut apply.operator {
+            Operator::Filter(_) => order_rounds(&mut apply.input),
+            Operator::Project(columns) => order_rounds(&mut apply.input)
+                .inspect(|&number| columns.push((number, Value::Column(number)))),
+            _ => None,
+        },
+        _ => None,
     }
 }
 

@@ -128,6 +128,8 @@ pub enum Value {
     Column(ColumnId),
     Expr(ExprId),
     Null,
+    /// A `bigint` of the planner's own.
+    Number(i64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -54,6 +54,7 @@ pub fn project(
         Value::Expr(expr) if is_drawn(query, expr) => (column, Some(random.random_range(0..8))),
         Value::Expr(expr) => (column, evaluate(query, expr, row)),
         Value::Null => (column, None),
+        Value::Number(number) => (column, Some(number)),
     };
     columns.iter().map(value).collect()
 }

@@ -29,7 +29,7 @@ mod window;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, internal_err, not_impl_err};
 use datafusion::execution::SessionState;
@@ -44,6 +44,7 @@ use pivotwell_protocol::{ColumnId, Rows, TableId, Target, Value};
 use self::definitions::Definitions;
 pub(crate) use self::effects::is_fallible;
 use crate::program::{self, Program};
+use crate::selectivity::Profile;
 
 #[derive(Clone, Debug)]
 pub struct Lowered {
@@ -256,7 +257,10 @@ impl Lowering {
         let fields = columns.iter().zip(query.schema.fields());
         let compared = fields.filter(|(_, field)| !pivotwell_dialect::field_has_spellings(field));
         let distinct = query.is_distinct.then(|| compared.map(|(id, _)| *id).collect());
-        let relation = Relation::Recursive { seed, step, columns: columns.clone(), distinct };
+        let bigint = &DataType::Int64;
+        let number = self.definitions.column("round", bigint, Profile::of_type(bigint))?;
+        let relation =
+            Relation::Recursive { seed, step, columns: columns.clone(), distinct, number };
         Ok(Node { relation, columns })
     }
 

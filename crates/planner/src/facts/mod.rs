@@ -32,6 +32,8 @@ pub struct Facts {
     pub exprs: Vec<Expr>,
     pub tables: Vec<Table>,
     pub filing: Option<Filing>,
+    /// The columns that number the rounds of a recursion, whose rows come in that order.
+    pub round_numbers: BTreeSet<ColumnId>,
     /// By [`TableId`].
     pub table_rows: Vec<f64>,
     /// By [`ScanId`].

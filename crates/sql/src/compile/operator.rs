@@ -60,6 +60,7 @@ fn project(program: &Program, columns: &[(ColumnId, Value)], input: Plan) -> Res
         Value::Column(source) => column(&schema, source),
         Value::Expr(expr) => program.scalar(expr, &schema),
         Value::Null => Ok(lit(ScalarValue::try_from(program.data_type(id)?)?)),
+        Value::Number(number) => Ok(lit(number)),
     });
     let output = program.schema(&columns.iter().map(|column| column.0).collect_vec())?;
     Ok(ProjectExec::try_new(input, values.collect::<Result<_>>()?, output)?.into_plan())

@@ -22,7 +22,7 @@ pub(super) fn note(conjunct: &Expr, mut relation: &mut Relation, program: &Progr
                 column = match columns.iter().find(|own| own.0 == column)?.1 {
                     Value::Column(source) => source,
                     Value::Expr(expr) => count(program.expr(expr).ok()?)?,
-                    Value::Null => return None,
+                    Value::Null | Value::Number(_) => return None,
                 };
                 input
             }

@@ -204,7 +204,7 @@ impl Walk<'_> {
                         Value::Expr(expr) => {
                             program.scalar(expr, &input).unwrap().data_type(&input).unwrap()
                         }
-                        Value::Null => continue,
+                        Value::Null | Value::Number(_) => continue,
                     };
                     assert_eq!(program.data_type(id).unwrap(), &own);
                 }
