@@ -124,6 +124,9 @@ pub fn holds_text(data_type: &DataType) -> bool {
 }
 
 pub fn has_own_spaces(value: &Expr, schema: &DFSchema) -> bool {
+    if let Expr::Alias(named) = value {
+        return has_own_spaces(&named.expr, schema);
+    }
     matches!(value, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarFunction(_))
         && value.get_type(schema).is_ok_and(|it| holds_text(&it))
         && matches!(width(value, schema), Ok(Some(0)))
