@@ -16,3 +16,5 @@ a value and a type found that. Two of them still differ: `timestamp(6)` is the v
 **Test.** `test_q114_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** In a `SELECT` with grouping sets, a cast is typed once more, as its operand was.
+
+**Second try.** A tester found that `+price` passed for a copy, and a stored `varchar[]` for a `text[]`. Both are mended.

@@ -15,3 +15,5 @@ that was not written out.
 **Test.** `test_q115_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** A new column of these types has the mark in the catalog. One that an earlier version made is a `text[]`, since nothing tells them apart.
+
+**Second try.** A tester found that `ARRAY[price, 1]::name[]` now printed `1.00`. A cast to `name` or `bpchar` counts as printing a number now.

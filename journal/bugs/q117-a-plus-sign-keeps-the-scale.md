@@ -18,3 +18,6 @@ PostgreSQL keeps the scale. That stores every digit that it is given.
 **Test.** `test_q117_…` in `tests/bugs/test_numerics.py`.
 
 **Cost.** None.
+
+**Second try.** A tester found that `t.price` was now taken for the shared column of `USING (price)`, and lost its scale. Where the two sides
+state different modifiers, the shared column is now one of its own.

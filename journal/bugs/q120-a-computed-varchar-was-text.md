@@ -13,3 +13,6 @@
 **Test.** `test_q120_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** The mark of a new stored `varchar` also has its length.
+
+**Second try.** A tester found two answers that the fix had made wrong: `v IN` a list of several constants compares as `varchar`, and beside a `name`
+a `varchar` is none. Both are mended, and a new stored `varchar[]` has the mark.

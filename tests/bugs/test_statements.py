@@ -659,3 +659,48 @@ def test_q127_a_reader_of_a_sorted_view_gets_its_order(tmp_path):
             sql = "SELECT id FROM top WHERE 100 / amount > 0"
             assert ann.execute(sql).fetchall() == [(3,), (5,), (1,), (4,)]
             assert ann.execute(f"{sql} LIMIT 2").fetchall() == [(3,), (5,)]
+
+
+@cases(
+    constant="coalesce(c, 'b')",
+    widths="CASE WHEN c IS NULL THEN d ELSE c END",
+    array="ARRAY[coalesce(c, d)]",
+    rollup="ROLLUP (coalesce(c, d))",
+    subquery="(SELECT coalesce(c, d))",
+)
+def test_q128_a_computed_char_is_one_group(agree, sql):
+    agree(f"""SELECT count(*) FROM (SELECT c, c::char(2) AS d FROM codes
+        UNION ALL SELECT NULL::char(4), 'b'::char(2)) z GROUP BY {sql} ORDER BY 1""")
+
+
+@cases(
+    constants="SELECT v IN ('a'::char(3), 'b'), c IN ('a '::varchar, 'z') FROM codes ORDER BY c",
+    name="SELECT coalesce(v, 'x'::name) = c, greatest(c, 'a'::name) FROM codes ORDER BY c",
+    stored="""CREATE TABLE q120 (x varchar[]); INSERT INTO q120 VALUES ('{"a "}');
+        SELECT x[1] = c, c = ANY (x) FROM q120, codes ORDER BY c""",
+)
+def test_q120_a_varchar_meets_constants_names_and_items_as_in_postgres(agree, sql):
+    agree(sql)
+
+
+@cases(
+    name="SELECT array_remove(ARRAY[c], 'x'::name)::text FROM codes ORDER BY c",
+    row="""SELECT count(DISTINCT coalesce(ROW(x), ROW(c)))
+        FROM codes, (VALUES ('a'::text), ('a ')) z (x)""",
+)
+def test_q112_a_text_beside_a_char_stays_one(agree, sql):
+    agree(sql)
+
+
+def test_q114_a_plus_takes_the_scale_away(agree):
+    agree(two_keys("+n", "numeric(10, 2)"))
+
+
+def test_q115_a_number_keeps_its_own_decimals_as_a_name(agree):
+    agree("SELECT ARRAY[n, 1]::name[]::text, coalesce(n, 1)::name FROM t ORDER BY id")
+
+
+def test_q117_one_sides_own_key_of_using_is_a_copy(agree):
+    agree("""CREATE TABLE q117 AS SELECT t.n AS own, n AS shared
+            FROM t JOIN (SELECT id, max(n) AS n FROM t GROUP BY id) m USING (id, n) WHERE false;
+        INSERT INTO q117 VALUES (1.125, 1.125); SELECT * FROM q117""")

@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
     Union, Values, Window,
 };
 
-use crate::functions::{holds_plain_numeric, is_varying, provisional_type, varying};
+use crate::functions::{Kind, holds_plain_numeric, is_varying, provisional_type, varying};
 use crate::typing::{common_type, is_quoted};
 
 pub fn take(plan: Arc<LogicalPlan>) -> LogicalPlan {
@@ -111,10 +111,12 @@ pub fn union(inputs: Vec<Arc<LogicalPlan>>, names: &[Column]) -> Result<LogicalP
     Ok(LogicalPlan::Union(Union { inputs, schema }))
 }
 
-/// The field in which values of different marks meet. It is a `varchar` if the first that has a type is.
-fn of_unlike<'f>(field: Field, mut parts: impl Iterator<Item = &'f FieldRef>) -> Field {
+/// The field in which values of different marks meet. It is a `varchar` if the first that has a type is,
+/// and none is a `name`.
+fn of_unlike<'f>(field: Field, mut parts: impl Iterator<Item = &'f FieldRef> + Clone) -> Field {
+    let has_name = parts.clone().any(|it| Kind::of(it) == Some(Kind::Name));
     match parts.find(|it| !matches!(it.data_type(), DataType::Null | DataType::Utf8)) {
-        Some(first) if is_varying(first) => varying(field, None),
+        Some(first) if is_varying(first) && !has_name => varying(field, None),
         _ => field.with_metadata(Default::default()),
     }
 }

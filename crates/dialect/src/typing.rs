@@ -37,13 +37,13 @@ use datafusion::logical_expr::{
 use pivotwell_protocol::SqlState;
 
 pub use self::expr::{coerce, compare, convert, has_order, is_comparison};
-pub use self::idle_casts::without_idle_casts;
+pub use self::idle_casts::{modifiers, without_idle_casts};
 pub use self::implicit::is_quoted;
 pub use self::keys::field_has_spellings;
 pub use self::numbers::is_integer_series;
 pub use self::order::keep as keep_order;
 pub use self::parameters::ParameterTypes;
-pub use self::text::{with_own_spaces, with_spaces};
+pub use self::text::{branches, with_own_spaces, with_spaces};
 pub use self::unify::common_type;
 use crate::algebra::{
     any_node, columns, contains, map_exprs, map_inputs, named, project, refresh, take,

@@ -24,7 +24,7 @@ use crate::functions::{
 };
 use crate::names::{folded, numbered, type_name, unnumbered};
 use crate::syntax::{call, list_name, typed_series};
-use crate::typing::{common_type, final_type};
+use crate::typing::{common_type, final_type, modifiers};
 
 /// Rows, and the names that they bring into scope.
 pub struct Relation {
@@ -157,9 +157,10 @@ impl Binder<'_> {
             let types =
                 [left.plan.schema().data_type(&own)?, right.plan.schema().data_type(&other)?];
             let may_round = types.iter().any(|it| it.is_decimal() || it.is_temporal());
-            equalities.push(if may_round { equality.alias(SHARED_KEYS) } else { equality });
             let tables = [&own, &other].map(|it| it.relation.as_ref().map_or("", |it| it.table()));
             let value = merged(kind, [(&left.plan, &own), (&right.plan, &other)], &enclosing)?;
+            let is_one_sides = may_round && matches!(value, Expr::Column(_));
+            equalities.push(if is_one_sides { equality.alias(SHARED_KEYS) } else { equality });
             shared.push((folded(name), tables.join(" and "), value));
             keys.extend([own, other]);
         }
@@ -389,7 +390,9 @@ fn merged(
     // Typing gives it the type of both, and then only the first branch is left.
     let widened = |own, other| when(lit(true), own).otherwise(lit(ScalarValue::try_from(other)?));
     // Where two scales meet, none has been declared. The call tells `CREATE TABLE AS` so.
-    let has_two_scales = first != second && is_fraction(&first) && is_fraction(&second);
+    let may_round = [&first, &second].iter().all(|it| is_fraction(it) || it.is_temporal());
+    let has_two_scales = first != second && is_fraction(&first) && is_fraction(&second)
+        || may_round && modifiers(&left, sides[0].0) != modifiers(&right, sides[1].0);
     let own = |side| if has_two_scales { NAMED_CAST.call(vec![side]) } else { side };
     match kind {
         JoinType::Inner | JoinType::Left if suffices(&first) => Ok(own(left)),

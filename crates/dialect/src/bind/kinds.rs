@@ -15,7 +15,7 @@ use crate::functions::{
     NAMED_CAST, OF_KIND, TEXT, UNTYPED, item_type,
 };
 use crate::session::scalar_function;
-use crate::typing::{is_comparison, is_quoted};
+use crate::typing::{branches, is_comparison, is_quoted};
 
 /// Marks an array with fewer subscripts than dimensions, until it is known whether more follow.
 const PART: &str = "part";
@@ -212,8 +212,30 @@ impl Kinds<'_> {
         expr
     }
 
+    /// A `varchar` or a `char(n)` is no longer one where it meets a `name` in a choice.
+    fn meet_name(&self, choice: &mut Expr) -> Result<()> {
+        let values = match choice {
+            Expr::ScalarFunction(call) if matches!(call.name(), "make_array" | "replace_items") => {
+                call.args.iter_mut().collect()
+            }
+            other => branches(other),
+        };
+        if !values.iter().any(|it| self.is(it, Kind::Name)) {
+            return Ok(());
+        }
+        for value in values {
+            let own = value.get_type(self.row)?;
+            if Kind::Name.suits(&own) && !self.is(value, Kind::Name) && constant_in(value).is_none()
+            {
+                *value = cast(std::mem::take(value), own);
+            }
+        }
+        Ok(())
+    }
+
     /// An operand is a `name` or a `"char"`, or an array of them. So is a quoted constant that it meets.
-    fn of_text(&self, expr: Expr, kind: Kind) -> Result<Expr> {
+    fn of_text(&self, mut expr: Expr, kind: Kind) -> Result<Expr> {
+        self.meet_name(&mut expr)?;
         let is_list = |it: &Expr| it.get_type(self.row).is_ok_and(|own| item_type(&own).is_some());
         let mut operands = vec![];
         expr.apply_children(|operand| {

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::arrow::datatypes::{DataType, Field, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
@@ -125,7 +125,7 @@ fn number(constant: &Expr) -> Option<i64> {
 
 /// Of a value of these rows, as it is written.
 #[recursive::recursive]
-fn modifiers(value: &Expr, rows: &LogicalPlan) -> Modifiers {
+pub fn modifiers(value: &Expr, rows: &LogicalPlan) -> Modifiers {
     let of = |operand: &Expr| modifiers(operand, rows);
     match value {
         Expr::Column(column) => {
@@ -146,6 +146,8 @@ fn modifiers(value: &Expr, rows: &LogicalPlan) -> Modifiers {
                 vec![]
             }
             "nullif" | "array_item" | "array_part" => of(&call.args[0]),
+            // Around anything but a cast it marks a computed value, such as `+price`.
+            _ if call.func == *NAMED_CAST && !matches!(call.args[0], Expr::Cast(_)) => vec![],
             _ if is_transparent(value) => of(&call.args[0]),
             "time_round" => call.args[1..].iter().filter_map(number).collect(),
             _ if states_modifiers(value) => {
@@ -189,6 +191,8 @@ fn of_type(data_type: &DataType) -> Modifiers {
         DataType::Decimal128(precision, scale) | DataType::Decimal256(precision, scale) => {
             vec![precision.into(), scale.into()]
         }
+        DataType::Timestamp(TimeUnit::Second, _) => vec![0],
+        DataType::Timestamp(TimeUnit::Millisecond, _) => vec![3],
         _ => vec![],
     }
 }

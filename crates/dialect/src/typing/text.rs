@@ -206,7 +206,7 @@ fn choose_without_spaces(node: &mut Expr, schema: &DFSchema) -> Result<()> {
 }
 
 /// The values of which a node yields one, in the order in which they have a say in its type.
-fn branches(node: &mut Expr) -> Vec<&mut Expr> {
+pub fn branches(node: &mut Expr) -> Vec<&mut Expr> {
     match node {
         Expr::Case(case) => {
             let results = case.when_then_expr.iter_mut().map(|(_, result)| &mut **result);

@@ -13,6 +13,7 @@ use super::expr::convert;
 use super::implicit::{Meeting, is_quoted, is_untyped};
 use super::{numbers, time};
 use crate::functions::{holds_plain_numeric, is_padded, is_row, item_type};
+use crate::local_time::innermost;
 
 pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
     match (left, right) {
@@ -27,7 +28,13 @@ pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
 /// Converts the operands that DataFusion would convert otherwise.
 pub fn unify(mut operands: Vec<&mut Expr>, schema: &DFSchema, meeting: Meeting) -> Result<()> {
     super::text::unpad_constants(&mut operands, schema);
-    if !matches!(meeting, Meeting::Choice(_)) {
+    let is_compared = match meeting {
+        Meeting::Choice(_) => false,
+        // The constants of a list take the type of what is looked up.
+        Meeting::List => super::text::width(operands[0], schema)?.is_some(),
+        _ => true,
+    };
+    if is_compared {
         super::text::unpad_varchars(&mut operands, schema)?;
     }
     let types =
@@ -141,8 +148,10 @@ fn part_by_part(types: &[&DataType]) -> Option<DataType> {
             }
             _ => None,
         };
-        let mut padded = types.iter().filter_map(|it| part(it).filter(|own| is_padded(it, own)));
-        let own = common(&part).map(|own| padded.next().unwrap_or(own));
+        // The first that has a text there decides whether it is a `char(n)`.
+        let is_text = |own: &DataType| innermost(own).is_string() && is_row(types[0]);
+        let text = types.iter().filter_map(|it| part(it)).find(is_text);
+        let own = common(&part).map(|own| text.filter(|_| is_text(&own)).unwrap_or(own));
         own.map(|own| Field::new(name, own, true))
     };
     first.iter().map(|it| field(it.name())).collect::<Option<_>>().map(DataType::Struct)

@@ -83,6 +83,7 @@ fn prints(part: &Expr) -> bool {
         Expr::BinaryExpr(pair) => pair.op == Operator::StringConcat,
         Expr::ScalarFunction(call) => {
             matches!(call.name(), "array_text" | "concat" | "concat_ws" | "format")
+                || matches!(call.name(), "__character" | "__items_of_kind" | "__name")
         }
         _ => false,
     }

@@ -7,7 +7,7 @@ use arrow::datatypes::{DataType, Field};
 use datafusion::common::{Column, NullEquality};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan, TableScan};
-use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
+use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef, ExactNumberInfo};
 use itertools::Itertools;
 use pivotwell_catalog::{Layout, Rounding};
 use pivotwell_dialect::{
@@ -59,8 +59,8 @@ impl Declared {
 
     pub fn as_type(written: &ast::DataType) -> Self {
         use ast::DataType::{
-            Char, CharVarying, Character, CharacterVarying, Dec, Decimal, Interval, Numeric, Time,
-            Varchar,
+            Array, Char, CharVarying, Character, CharacterVarying, Dec, Decimal, Interval, Numeric,
+            Time, Varchar,
         };
         let rounding = match written {
             _ if let Some((precision, scale)) = beyond_decimals(written) => {
@@ -80,7 +80,10 @@ impl Declared {
             _ => Rounding::ByType,
         };
         let is_padded = matches!(written, Char(_) | Character(_));
-        let is_varying = matches!(written, Varchar(_) | CharVarying(_) | CharacterVarying(_));
+        let is_varying = match written {
+            Array(ArrayElemTypeDef::SquareBracket(item, _)) => Self::as_type(item).is_varying,
+            _ => matches!(written, Varchar(_) | CharVarying(_) | CharacterVarying(_)),
+        };
         Self { length: constraints::length(written), is_padded, is_varying, rounding }
     }
 
