@@ -14,5 +14,8 @@ half of the disks that it knows, and at least one, whatever the coordinator's re
 
 **Tests.** `test_p48_…` in `tests/bugs/test_recovery.py`.
 
-**Cost.** The first start after a restore waits for the workers. If none has a disk that the backup knows, and nothing has changed since, it takes
+**Cost.** The first start after a restore waits for the workers. If all their disks are empty, or the backup knows none and nothing has changed since, it takes
 `ACCEPT CATALOG`.
+
+**What failed.** At first only a disk that the catalog knew could be the one. A standby that had missed nothing but the replacement of all disks was then refused.
+Now any disk will do that remembers a commit, and a catalog that is not believed tells none.

@@ -262,3 +262,18 @@ def test_s42_a_coordinator_that_never_saw_the_lost_commit_does_not_go_on(tmp_pat
         test_recovery.await_workers(cluster, 2)
         run(cluster, test_recovery.RECOVER)
         assert run(cluster, "SELECT n FROM t ORDER BY n") == [(1,), (2,)]
+
+
+def test_p48_disks_that_are_newer_than_the_standby_can_vouch_for_it(tmp_path):
+    with started(tmp_path) as (cluster, postgres):
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        postgres.lag()
+        for worker in cluster.workers:
+            cluster.restart(worker, empty_disk=True)
+            wait_until(lambda worker=worker: disks.copies_on(worker), "a repair")
+            wait_until(lambda worker=worker: test_recovery.records(worker), "its archive")
+            disks.wait_until_whole(cluster)
+        cluster.stop()
+        postgres.fail_over()
+        cluster.start()
+        assert run(cluster, "SELECT n FROM t") == [(1,)]

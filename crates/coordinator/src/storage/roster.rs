@@ -42,6 +42,8 @@ pub(super) struct Member {
     pub reconciled: bool,
     /// It remembers this commit, and the catalog does not.
     pub ahead: Option<Stamp>,
+    /// It has been told of some commit, and so by a catalog that was believed.
+    pub remembers: bool,
     /// As it was when the disk last said so.
     pub archive: Archive,
     /// Held while its archive is brought up to a commit.
@@ -108,6 +110,7 @@ impl Roster {
                 changes_recorded: 0,
                 reconciled: false,
                 ahead: earlier.and_then(|it| it.ahead),
+                remembers: false,
                 archive: Archive::default(),
                 archiving: Arc::default(),
                 missed_since: Some(

@@ -196,7 +196,9 @@ impl Storage {
             errands.transfers = self.routes(&plan, &entries, &manifests);
             errands.transfers.extend(self.salvages(&survey, &entries, &manifests));
         }
-        errands.calls.retain(|_, call| call.is_behind || call.removes());
+        // A new disk that was told of a commit would pass for a witness.
+        let is_believed = self.0.witnesses.believe();
+        errands.calls.retain(|_, call| is_believed && call.is_behind || call.removes());
         if !errands.calls.is_empty() {
             catalog.make_durable()?;
         }
@@ -233,7 +235,7 @@ impl Storage {
                     tracing::error!(worker, "the catalog is older than this worker's files");
                 }
                 roster.version += u64::from(member.has_failed());
-                member.archive = inventory.archive;
+                (member.archive, member.remembers) = (inventory.archive, inventory.stamp.is_some());
                 (member.ahead, member.missed_since, member.inventories_missed) = (ahead, None, 0);
             }
             let current = |disk: &DiskId| asked.members[disk].run == roster.members[disk].run;

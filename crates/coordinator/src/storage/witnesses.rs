@@ -215,7 +215,11 @@ impl Roster {
     fn has_heard_enough(&self, known: &Manifests, quorum: Option<Quorum>) -> bool {
         let Some(Quorum { needs_most, needs_one }) = quorum else { return true };
         match self.heard_and_silent(known) {
-            (0, 0) => !needs_one,
+            // Disks that have taken the place of all the known ones may have been told since.
+            (0, 0) if needs_one => {
+                !known.disks.is_empty() && self.members.values().any(|it| it.remembers)
+            }
+            (0, 0) => true,
             (heard, silent) => heard >= silent + usize::from(needs_most),
         }
     }
