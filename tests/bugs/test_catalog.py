@@ -450,3 +450,15 @@ def test_s43_no_catalog_is_made_in_a_database_that_cannot_hold_every_text(tmp_pa
         with pytest.raises(RuntimeError, match="LATIN1"), contextlib.ExitStack() as stack:
             stack.callback(cluster.stop)
             cluster.start()
+
+
+def test_p49_a_write_waits_for_a_worker_that_is_slower_to_restart_than_its_coordinator(cluster):
+    late = cluster.workers[1]
+    late.kill()
+    cluster.restart(cluster.coordinator)
+    wait_until(cluster.active_workers, "the other worker")
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        writing = pool.submit(run, cluster, "INSERT INTO t VALUES (2)")
+        concurrent.futures.wait([writing], 5)
+        cluster.restart(late)
+        assert writing.result() == []

@@ -61,8 +61,13 @@ impl Storage {
     /// Fails if there are too few workers for `copies`.
     pub async fn begin_write(&self, table: &str, copies: usize) -> Result<Write> {
         self.await_disks().await?;
+        // Just after a start, the workers that have yet to join are missed too.
+        let known = match self.0.started.elapsed() < FOR_A_WORKER {
+            true => self.blocking(|storage| storage.0.catalog.manifests()).await?,
+            false => Arc::default(),
+        };
         let mut waited = Duration::ZERO;
-        while self.0.roster.borrow().is_worth_a_wait(copies, waited) {
+        while self.0.roster.borrow().is_worth_a_wait(copies, waited, &known) {
             tokio::time::sleep(BETWEEN_TRIES).await;
             waited += BETWEEN_TRIES;
         }
@@ -108,13 +113,21 @@ impl Roster {
     }
 
     /// Whether a write that has `waited` so long had better not begin yet.
-    fn is_worth_a_wait(&self, copies: usize, waited: Duration) -> bool {
+    fn is_worth_a_wait(&self, copies: usize, waited: Duration, known: &Manifests) -> bool {
         let is_expected = |it: &&Member| {
             it.is_coming() || it.missed_since.is_none_or(|at| at.elapsed() < FOR_A_WORKER)
         };
         let expected = self.members.values().filter(|it| !it.retiring).filter(is_expected).count();
+        let to_join = || {
+            let joined: HashSet<_> = self.members.values().map(|it| &it.holder.name).collect();
+            let staying = known.disks.values().filter(|it| !it.retiring && !it.is_given_up);
+            let names: HashSet<_> = staying.map(|it| &it.holder.name).collect();
+            names.difference(&joined).count()
+        };
         match self.writable().len() {
-            few if few == 0 || few < copies && expected >= copies => waited < self.patience(),
+            few if few == 0 || few < copies && expected + to_join() >= copies => {
+                waited < self.patience()
+            }
             some => (some < copies || 2 * some < expected) && waited < FOR_MOST_WORKERS,
         }
     }
