@@ -11,7 +11,7 @@ PostgreSQL shows the value twice. So it was with a `numeric`, a `boolean`, an ar
 A length or a scale is stated only by a table or a cast, and outlasts a choice only if all of its values agree.
 
 **Tried.** The first form took the inner step of `::"char"` for a cast of its own, and dropped it. A comparison with PostgreSQL of 478 pairs of
-a value and a type found that. Two of them still differ: `timestamp(6)` is the very type `timestamp` here, so that cast is dropped too.
+a value and a type found that. Two of them still differ: `timestamp(6)` is the very type `timestamp` here, so that cast is dropped too (q132).
 
 **Test.** `test_q114_…` in `tests/bugs/test_statements.py`.
 

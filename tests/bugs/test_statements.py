@@ -4,6 +4,7 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster
+from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, both_refuse, cases, ours, outcome, referee, servers
 
 __all__ = ["agree", "both_refuse", "ours", "referee", "servers"]
@@ -704,3 +705,8 @@ def test_q117_one_sides_own_key_of_using_is_a_copy(agree):
     agree("""CREATE TABLE q117 AS SELECT t.n AS own, n AS shared
             FROM t JOIN (SELECT id, max(n) AS n FROM t GROUP BY id) m USING (id, n) WHERE false;
         INSERT INTO q117 VALUES (1.125, 1.125); SELECT * FROM q117""")
+
+
+@known_issue("grouping sets take a timestamp and its cast to timestamp(6) for one key")
+def test_q132_a_precision_that_changes_nothing_makes_another_key(agree):
+    agree(two_keys("ts", "timestamp(6)"))
