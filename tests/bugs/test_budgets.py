@@ -286,3 +286,16 @@ def test_c45_short_ones_are_as_in_postgresql(roomy, referee, sql):
         (4, '{2,5}', '{}'), (4, '{2,5}', '{}'), (5, '{}', NULL)"""
     sql = f"WITH t(k, a, b) AS (VALUES {rows}) {sql}"
     assert Counter(outcome(roomy, sql)) == Counter(referee.execute(sql).fetchall())
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT generate_series(1, 400000)",
+        "SELECT GENERATE_SERIES(3000000000, -3000000000, -10000) AS n LIMIT 3 OFFSET 599000",
+        "SELECT generate_series(1, 1000000) ORDER BY generate_series DESC LIMIT 2",
+        "SELECT sum(n), pg_typeof(min(n))::text FROM (SELECT generate_series(1, 3000000) n) q",
+    ],
+)
+def test_c46_a_long_series_in_a_select_list(small, referee, sql):
+    assert outcome(small, sql) == referee.execute(sql).fetchall()

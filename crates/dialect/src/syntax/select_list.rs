@@ -7,11 +7,16 @@ use datafusion::sql::sqlparser::ast::{
     DataType, Expr, Function, FunctionArguments, GroupByExpr, Ident, Query, Select, SelectFlavor,
     SelectItem, SetExpr, VisitMut, VisitorMut, visit_expressions,
 };
-use pivotwell_protocol::Result;
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use pivotwell_protocol::{Error, Result};
 
 use super::exprs::{call, unnamed};
 use crate::names::{folded, of_item};
 use crate::parse::take;
+
+/// About the most that a row on the coordinator can list.
+const LONGEST_LISTED_SERIES: i64 = 250_000;
 
 pub fn respell(select: &mut Select) -> Result<()> {
     if select.flavor == SelectFlavor::FromFirstNoSelect {
@@ -23,6 +28,7 @@ pub fn respell(select: &mut Select) -> Result<()> {
             *item = SelectItem::ExprWithAlias { expr: take(expr), alias };
         }
     }
+    long_series_as_table(select)?;
     series_as_rows(&mut select.projection);
     series_as_rows(&mut select.distinct);
     series_as_rows(&mut select.group_by);
@@ -31,6 +37,39 @@ pub fn respell(select: &mut Select) -> Result<()> {
         super::grouping_sets::spell_out(keys)?;
     }
     Ok(())
+}
+
+/// `SELECT generate_series(1, 1000000)` reads the series as a table, since its list would be too
+/// large for a row.
+fn long_series_as_table(select: &mut Select) -> Result<()> {
+    let has_keys =
+        !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
+    let tests = [&select.selection, &select.having, &select.qualify];
+    if !select.from.is_empty() || has_keys || tests.iter().any(|it| it.is_some()) {
+        return Ok(());
+    }
+    if let [SelectItem::ExprWithAlias { expr, .. }] = &mut select.projection[..]
+        && is_series(expr)
+        && steps_of_series(expr).is_some_and(|steps| steps > LONGEST_LISTED_SERIES)
+    {
+        let table = format!("{expr} AS __series(__item)");
+        let parser = Parser::new(&GenericDialect).try_with_sql(&table);
+        let table = parser.and_then(|mut it| it.parse_table_and_joins());
+        select.from.push(table.map_err(Error::internal)?);
+        *expr = Expr::Identifier(Ident::new("__item"));
+    }
+    Ok(())
+}
+
+/// If `expr` is a plain call of `generate_series`, and its arguments are written as integers.
+fn steps_of_series(expr: &Expr) -> Option<i64> {
+    let text = expr.to_string().to_lowercase();
+    let bounds = text.strip_prefix("generate_series(")?.strip_suffix(')')?.split(", ");
+    match bounds.map(|it| it.parse().ok()).collect::<Option<Vec<i64>>>()?[..] {
+        [start, stop] => stop.checked_sub(start),
+        [start, stop, step] => stop.checked_sub(start)?.checked_div(step),
+        _ => None,
+    }
 }
 
 /// DataFusion's `generate_series` yields a list, and PostgreSQL's yields rows. It stays a list only as
