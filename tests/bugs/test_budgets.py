@@ -299,3 +299,7 @@ def test_c45_short_ones_are_as_in_postgresql(roomy, referee, sql):
 )
 def test_c46_a_long_series_in_a_select_list(small, referee, sql):
     assert outcome(small, sql) == referee.execute(sql).fetchall()
+
+
+def test_q131_a_series_of_bigints_may_be_named_in_capitals(small):
+    assert outcome(small, "SELECT * FROM GENERATE_SERIES(1::bigint, 2)") == [(1,), (2,)]

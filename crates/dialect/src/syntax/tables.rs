@@ -68,6 +68,10 @@ pub fn as_unnest(table: &mut TableFactor, series: SeriesColumn) {
         }
         _ => return number_items(table),
     };
+    // DataFusion looks a table function up as it is written.
+    if let Some(ast::ObjectNamePart::Identifier(last)) = name.0.last_mut() {
+        last.value = folded(last);
+    }
     if let Some(array_exprs) = list(name, args, numbered) {
         let function = last_part(name).filter(|it| it != "unnest");
         let is_of_json = function.as_ref().is_some_and(|it| it.contains("_array_elements"));
