@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness.cluster import wait_until
+from harness.cluster import Cluster, wait_until
 from harness.postgres import Postgres
 from tests.bugs.test_operators import outcome, started
 
@@ -197,11 +197,17 @@ def test_c37_a_staged_scan_counts_what_it_spills(tmp_path):
 
 
 def test_c42_distinct_texts_under_a_cube(tmp_path):
-    rows = "SELECT id, id * 8 / 300 AS day, repeat(md5(id::text), 8) AS s"
-    counts = "SELECT count(DISTINCT s) AS n FROM d GROUP BY CUBE (id, day, id % 2)"
-    with started(tmp_path, workers=3) as cluster, cluster.connect() as connection:
-        connection.execute(f"CREATE TABLE d AS {rows} FROM generate_series(1, 300000) g(id)")
-        assert connection.execute(f"SELECT sum(n) FROM ({counts}) q").fetchall() == [(2_400_000,)]
+    """Two runs of three failed, by how the rows were sliced."""
+    day = "date '1960-01-01' + (id * 8000 / 300000)::int AS day"
+    rows = f"SELECT id, {day}, repeat(md5(id::text), 8) AS s FROM generate_series(1, 300000) g(id)"
+    counts = "SELECT id, day, count(DISTINCT s) AS n FROM d GROUP BY CUBE (id, day, id % 2)"
+    with (
+        Cluster(tmp_path, workers=3, slots=1, memory="192MiB") as cluster,
+        cluster.connect() as connection,
+    ):
+        connection.execute(f"CREATE TABLE d AS {rows}")
+        for _ in range(3):
+            assert outcome(cluster, f"SELECT sum(n) FROM ({counts}) q") == [(2_400_000,)]
 
 
 FEW_WIDE = """(SELECT id, id / 3000 AS p, id / 7 AS tiny, (id % 10)::numeric / 4 AS n,
