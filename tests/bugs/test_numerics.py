@@ -104,3 +104,24 @@ def test_q125_a_quoted_constant_takes_the_type_of_what_it_meets(engines, sql):
 def test_q126_a_logarithm_near_a_power_of_ten_has_postgresqls_decimals(engines, call):
     powers = "unnest(ARRAY[-1000, -100, -10, -1, 1, 10, 100, 1000]) z (n)"
     assert_same(engines, f"SELECT n, {call.format('exp(n::numeric)')} FROM {powers}")
+
+
+@cases(
+    order="SELECT array_agg(DISTINCT (SELECT -id)) FROM amounts",
+    text="""SELECT string_agg(DISTINCT (SELECT max(b.k)::text FROM amounts b WHERE b.id = 12 - a.id
+        ), ',') FROM amounts a""",
+    zeros="SELECT cardinality(array_agg(DISTINCT (SELECT v))) FROM amounts",
+    inside="SELECT array_agg(DISTINCT -id % 3 + (SELECT min(id) FROM lists)) FROM amounts",
+    test="""SELECT k, string_agg(DISTINCT CASE WHEN id IN (SELECT id FROM lists)
+        THEN 'b' ELSE 'a' END, '') FROM amounts GROUP BY ROLLUP (k)""",
+    filter="SELECT array_agg(DISTINCT (SELECT 6 / k)) FILTER (WHERE k > 0) FROM amounts",
+    written="SELECT array_agg(DISTINCT k + (SELECT k) ORDER BY k + (SELECT k) DESC) FROM amounts",
+    interval="SELECT array_agg(DISTINCT (SELECT -k * interval '1 day')) FROM amounts",
+    correlated="""SELECT id, (SELECT array_agg(DISTINCT (SELECT -a.k * l.id)) FROM amounts a)
+        FROM lists l""",
+    volatile="SELECT array_agg(DISTINCT floor(random())::int - id) FROM amounts",
+    volatile_text="SELECT string_agg(DISTINCT (floor(random()) + 9 - k)::text, ',') FROM amounts",
+    drawn="SELECT array_agg(DISTINCT floor(random() * 3)::int) FROM generate_series(1, 1000)",
+)
+def test_q130_distinct_values_of_a_subquery_or_a_draw_are_sorted(engines, sql):
+    assert_same(engines, sql)

@@ -16,7 +16,7 @@ use datafusion::common::{Column, DFSchema, JoinType, Result, not_impl_err};
 use datafusion::functions::string::expr_fn::uuid;
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
-    Expr, Filter, Join, LogicalPlan, Operator, Sort, Subquery, SubqueryAlias,
+    Expr, Filter, Join, LogicalPlan, Operator, Sort, SortExpr, Subquery, SubqueryAlias,
 };
 
 pub use self::lift::can_raise;
@@ -80,6 +80,13 @@ impl Outer {
 
 /// Begins the name of a column that tells each outer row from all others.
 const IDENTITY: &str = "identity";
+
+/// The first key of an aggregate with `DISTINCT`, if that is its first argument.
+fn sorted_by_argument(call: &mut Expr) -> Option<&mut SortExpr> {
+    let Expr::AggregateFunction(call) = call else { return None };
+    let (value, is_distinct) = (call.params.args.first()?, call.params.distinct);
+    call.params.order_by.first_mut().filter(|key| is_distinct && key.expr == *value)
+}
 
 /// Whether a subquery calls a volatile function where it depends on the outer row.
 fn draws_for_each_row(inner: &LogicalPlan, outer: &DFSchema) -> bool {
@@ -182,7 +189,15 @@ impl Unnester {
     /// Joins the subqueries of a node's expressions to its only input.
     fn values(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let mut outer = Outer::new(plan.inputs()[0].clone());
-        let plan = map_exprs(plan, |expr| self.value(&mut outer, expr))?;
+        let plan = map_exprs(plan, |mut expr| {
+            // A key that is the argument must stay so, and not get a join of its own.
+            let own_order = sorted_by_argument(&mut expr).map(|key| mem::take(&mut key.expr));
+            let mut expr = self.value(&mut outer, expr)?;
+            if let (Some(_), Expr::AggregateFunction(call)) = (own_order, &mut expr) {
+                call.params.order_by[0].expr = call.params.args[0].clone();
+            }
+            Ok(expr)
+        })?;
         refresh(map_inputs(plan, |_| Ok(mem::take(&mut outer.plan)))?)
     }
 

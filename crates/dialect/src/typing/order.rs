@@ -139,8 +139,7 @@ pub fn sort_distinct(node: LogicalPlan) -> Result<LogicalPlan> {
             && call.params.distinct
             && call.params.order_by.is_empty()
             && let Some(value) = call.params.args.first()
-            && value.any_column_refs()
-            && !value.is_volatile()
+            && (value.any_column_refs() || value.is_volatile() || contains(value, is_subquery))
             && has_order(&value.get_type(&input)?)
         {
             call.params.order_by = vec![value.clone().sort(true, false)];
