@@ -16,3 +16,7 @@
 A query can ask for the digits: `big::numeric(100) * big * big` and `sum(x::numeric(100, 30))` are plain `numeric`s.
 
 **Test.** `test_q86_…` in `tests/test_plain_numerics.py`, expected to fail.
+
+**Looked at again, and not built.** Only what the query itself casts to a plain `numeric` could be computed in long numbers. But whoever writes
+`big::numeric * big` has values past 10¹⁸, which Flight SQL and Parquet would then refuse, unless each result column also carried the decimal type that it has today.
+That would leave the sums and `round` as they are. Since [k62](k62-values-that-cannot-be-stored.md), `round` of a NaN fails for the same reason as `round(1e40)`.
