@@ -28,7 +28,7 @@ the conditions that cannot fail.
 | Make the join an outer one, and filter it | Its sides could then no longer be equated with a third table's, or filter each other. |
 | Join those rows apart, with the equality as a plain condition | **Chosen.** There usually are none, so their joins are pruned. |
 
-The copy reads the key's table a second time, and may start the scans of the others. So it is made for at most two keys, or eight in a view that hides rows, and
+The copy reads the key's table a second time, and may start the scans of the others. So it is made for at most two keys, or else for eight of their items in a view that hides rows, and
 only of joins of tables, unless a view hides their rows. A key that can only overflow gets one only if it would keep a join in its place.
 
 ## What is left

@@ -22,8 +22,8 @@ use crate::with::{can_vary, changes_each_round, computed_once};
 
 /// Each key that is split off costs a copy of all its tree.
 const MOST_SPLITS: usize = 2;
-/// Where an error would tell of a hidden row, more copies are worth their cost.
-const MOST_HIDDEN_SPLITS: usize = 8;
+/// Where an error would tell of a hidden row, so do the items that keys are made of.
+const MOST_SPLIT_ITEMS: usize = 8;
 
 impl Deferral {
     pub(super) fn join(&mut self, mut node: Join, place: &Place) -> Result<Deferred> {
@@ -150,10 +150,13 @@ pub fn split_keys(
     if !matches!(top, LogicalPlan::Join(_)) || any_node(tree, is_dear) {
         return Ok(None);
     }
-    let copy = |failed| {
-        let mut split = Split { can_fail, is_hidden, failed, keys: 0 };
+    let copy = |splits_items, failed| {
+        let mut split = Split { can_fail, splits_items, failed, keys: 0 };
         split.node(tree.clone()).map(|copy| (Arc::new(copy), split.keys))
     };
+    // Each split turns all later ones into slow conditions in its copy, so the two kinds do not mix.
+    let splits_items = is_hidden && copy(false, None)?.1 == 0;
+    let copy = |failed| copy(splits_items, failed);
     let (main, keys) = copy(None)?;
     if keys == 0 || can_vary(tree) || changes_each_round(tree) {
         return Ok(None);
@@ -165,7 +168,7 @@ pub fn split_keys(
 /// Makes one copy of a tree.
 struct Split {
     can_fail: CanFail,
-    is_hidden: bool,
+    splits_items: bool,
     /// The copy has only the rows on which this key fails, and none on which an earlier one does.
     failed: Option<usize>,
     /// How many keys have been met.
@@ -195,7 +198,7 @@ impl Split {
             let (mut keys, mut is_key) = ([left.clone(), right.clone()], true);
             for ((key, side), _) in keys.iter_mut().zip(&mut sides).zip(linear).filter(|it| it.1) {
                 let met = self.keys;
-                if self.is_hidden {
+                if self.splits_items {
                     *side = self.items(std::mem::take(side), &key.column_refs())?;
                 }
                 is_key &= self.keys == met || self.has_all_keys();
@@ -293,7 +296,7 @@ impl Split {
     }
 
     fn is_spent(&self) -> bool {
-        self.keys == if self.is_hidden { MOST_HIDDEN_SPLITS } else { MOST_SPLITS }
+        self.keys == if self.splits_items { MOST_SPLIT_ITEMS } else { MOST_SPLITS }
     }
 
     /// A key that can only overflow is split off only if it would keep a join in its place.
