@@ -11,3 +11,5 @@
 **Test.** `test_f40_…` in `tests/bugs/test_files.py`.
 
 **Cost.** Only tables that are declared from now on get that type.
+
+**Second try,** by a tester. 13 filters and 4 aggregates, joins and sorts over 9 odd folder values, against a stored copy. It held.

@@ -11,4 +11,6 @@ went into a `date` column with UTC's day. `INSERT … SELECT` and CSV stored oth
 
 **Tests.** `test_f41_…` in `tests/bugs/test_files.py`.
 
-**Cost.** Outside UTC, files of which only some have a zone in a column are refused, unless it goes into a `timestamptz`.
+**Cost.** Outside UTC, a load reads every footer first, and files of which only some have a zone in a column are refused, unless it goes into a `timestamptz`.
+
+**Second try.** A tester compared 75 pairs of types with a cast. UTC was still used between text and arrays, and for a file outside the sample of 4,096. Both are mended, and tested.

@@ -11,3 +11,5 @@
 **Test.** `test_f42_…` in `tests/bugs/test_files.py`.
 
 **Cost.** The coordinator reads the start of each file, eight at a time, before a load with `HEADER` begins. This was not timed.
+
+**Second try,** by a tester. 9 kinds of odd header in one of 200 files, by COPY and as an external table. Right or refused. It held.

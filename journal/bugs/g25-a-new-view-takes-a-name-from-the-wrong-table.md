@@ -12,3 +12,5 @@ The query alone reads `t.city`. The view read `r.city`, for good. A struct in a 
 **Test.** `test_g25_…` in `tests/bugs/test_files.py`.
 
 **Cost.** More kinds of `CREATE VIEW` list their tables' files.
+
+**Second try.** A tester found the same in a subquery's `ORDER BY`. That is mended, and tested.

@@ -11,3 +11,5 @@
 **Test.** `test_g26_…` in `tests/bugs/test_gaps.py`.
 
 **Cost.** A catalog that names another address for itself needs an `--allow-path` for that one too.
+
+**Second try,** by a tester. 21 configurations, as defaults and as overrides. No request left the allowed path, but for the prefix `../../api ` (a trailing space), which reached `/api%20/…`. `..%2f` and `..;/` are sent on as they are, below the allowed path.

@@ -12,3 +12,5 @@ the old one, even after the table had been made anew.
 **Test.** `test_g27_…` in `tests/bugs/test_files.py`.
 
 **Cost.** Protocol: a file has one more number. Version 1 of the format has no sequence numbers, so there each commit has all footers read again. This was not timed.
+
+**Second try,** by a tester. A file of the same name and size registered again 20 times (formats 1 and 2, S3 and local, in one commit or two, after ANALYZE and a restart). It held.

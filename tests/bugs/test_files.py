@@ -1245,6 +1245,7 @@ def test_f29_a_boolean_says_whether_a_column_of_fastparquets_is_optional(db, tmp
     ("query", "expected"),
     [
         ("SELECT (SELECT max(city) FROM t) AS c FROM (VALUES ('Rome')) r (city)", "Oslo"),
+        ("SELECT (SELECT id FROM t ORDER BY city LIMIT 1) FROM (VALUES ('Rome')) r (city)", "2"),
         ("SELECT r.s FROM (SELECT id, s FROM t) r WHERE id = 2", "{a: 1, b: 7}"),
         ("SELECT s FROM t WHERE id = 2", "{a: 1, b: 7}"),
         ("SELECT min(id), 7 AS city FROM t GROUP BY city ORDER BY 1 DESC", "2"),
@@ -1283,6 +1284,8 @@ def test_f40_a_folder_gives_a_plain_numeric_all_of_its_digits(db, tmp_path):
         ("timestamptz '2020-07-01 01:30+00'", "text"),
         ("ARRAY[timestamp '2020-07-01 23:30', NULL]", "timestamptz[]"),
         ("ARRAY[timestamptz '2020-07-01 01:30+00']", "date[]"),
+        ("ARRAY[timestamptz '2020-07-01 01:30+00']", "text"),
+        ("""'{"2020-07-01 23:30"}'::text""", "timestamptz[]"),
     ],
 )
 def test_f41_a_load_of_parquet_converts_in_the_sessions_zone(db, tmp_path, value, column):
@@ -1363,3 +1366,23 @@ def test_g28_a_scan_that_its_types_rule_out_still_finds_new_columns(db, tmp_path
     write(tmp_path / "b.parquet", id=[2], delay=[5], city=["Oslo"])
     with db.transaction(force_rollback=True):
         assert db.pgconn.exec_(sql.encode()).get_value(0, 0) == expected.encode()
+
+
+def test_g28_nor_does_a_missing_type_rule_out_a_partition(db, tmp_path):
+    write(tmp_path / "day=1/a.parquet", id=[1], delay=pa.nulls(1))
+    attach(db, tmp_path)
+    write(tmp_path / "day=2/a.parquet", id=[2], delay=[5])
+    assert rows(db, "SELECT count(*) FROM t WHERE day = 1 OR coalesce(delay, 0) > 0") == [(2,)]
+
+
+def test_f41_one_file_without_a_zone_among_very_many_is_converted_too(db, tmp_path):
+    noon = dt.datetime(2020, 7, 1, 12)
+    write(tmp_path / "0000.parquet", v=[noon.replace(tzinfo=dt.timezone.utc)])
+    for number in range(2, 5000):
+        os.link(tmp_path / "0000.parquet", tmp_path / f"{number:04}.parquet")
+    write(tmp_path / "0001.parquet", v=[noon])
+    os.utime(tmp_path / "0001.parquet", (0, 0))
+    with db.transaction(force_rollback=True):
+        db.execute("SET timezone = 'America/New_York'; CREATE TABLE loaded (v timestamptz)")
+        db.execute(f"COPY loaded FROM '{tmp_path}/' (FORMAT parquet)")
+        assert rows(db, "SELECT max(v)::text FROM loaded") == [("2020-07-01 12:00:00-04",)]

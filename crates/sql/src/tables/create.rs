@@ -138,7 +138,14 @@ async fn define_parquet(
     let given = Arc::clone(&table.schema);
     unify_names(&mut files, &given, partitioned_by, &footers);
     let in_folders = partitions(&files, partitioned_by)?;
-    let given = schema::before_zones(&given, &footers, &in_folders)?;
+    let mut kinds = footers.clone();
+    if footers.len() < files.len() && schema::has_zones(&given) {
+        for some in files.chunks(MOST_FOOTERS) {
+            kinds.extend(footer::read_all(some.to_vec(), &lister.places).await?);
+            kinds = kinds.into_iter().unique_by(|footer| footer.schema.clone()).collect();
+        }
+    }
+    let given = schema::before_zones(&given, &kinds, &in_folders)?;
     table.declared = given.fields().iter().any(|field| !partitioned_by.contains(field.name()));
     table.schema = match table.declared {
         true => schema::declare(&given, &footers, &in_folders, footers.len() == files.len())?,

@@ -220,16 +220,22 @@ impl RemoteTables {
         self.ask(Question::Grow(self.names_in(statements).unwrap_or_default()))
     }
 
-    /// Only those of the pinned tables in which a new column would change what `statements` mean,
-    /// and whose files the statement has not listed.
+    /// Only those of the pinned tables in which a new column would change what `statements` mean.
+    /// A scan has looked at the files that matter, unless a missing type has decided which those are.
     pub fn look_for_wanted_columns(&self, statements: &[Statement]) -> Result<()> {
-        let (wanted, mut names) = (Wanted::by(statements), self.names_in(statements)?);
-        names.retain(|name| {
-            self.0.tables.lock().get(name).is_some_and(|it| {
-                can_grow(&it.definition) && wanted.can_grow(name, &it.definition.schema)
-            })
-        });
-        if names.is_empty() { Ok(()) } else { self.ask(Question::GrowUnlisted(names)) }
+        let (wanted, mut untyped, mut others) = (Wanted::by(statements), Vec::new(), Vec::new());
+        for name in self.names_in(statements)? {
+            let table = self.0.tables.lock().get(&name).cloned();
+            match table.as_ref().map(|it| &it.definition).filter(|it| can_grow(it)) {
+                Some(table) if wanted.names_untyped(&table.schema) => untyped.push(name),
+                Some(table) if wanted.can_grow(&name, &table.schema) => others.push(name),
+                _ => {}
+            }
+        }
+        if !untyped.is_empty() {
+            self.ask::<()>(Question::Grow(untyped))?;
+        }
+        if others.is_empty() { Ok(()) } else { self.ask(Question::GrowUnlisted(others)) }
     }
 
     fn names_in(&self, statements: &[Statement]) -> Result<Vec<String>> {

@@ -53,6 +53,10 @@ pub fn infer(footers: &[Arc<Footer>]) -> Result<SchemaRef> {
     Ok(Arc::new(Schema::new(fields)))
 }
 
+pub fn has_zones(given: &Schema) -> bool {
+    given.fields().iter().any(|it| it.metadata().contains_key(IN_A_ZONE))
+}
+
 /// A scan converts in UTC. So a column that is [`IN_A_ZONE`] keeps the files' type wherever the zone
 /// would matter, and is cast later.
 pub fn before_zones(
@@ -105,6 +109,11 @@ fn before_zone(own: &DataType, wanted: &DataType) -> DataType {
             Timestamp(TimeUnit::Microsecond, zone.clone())
         }
         _ if is_local(own) && is_instant(wanted) => own.clone(),
+        (List(item), text) | (text, List(item))
+            if text.is_string() && is_instant(item.data_type()) =>
+        {
+            own.clone()
+        }
         _ => wanted.clone(),
     }
 }

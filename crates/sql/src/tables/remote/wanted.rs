@@ -6,8 +6,8 @@ use std::ops::ControlFlow;
 use arrow::datatypes::{DataType, Schema};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
-    Expr, JoinConstraint, JoinOperator, Select, SelectFlavor, SelectItem, TableAlias, TableFactor,
-    TableWithJoins, Visit, Visitor, visit_expressions, visit_relations,
+    Expr, JoinConstraint, JoinOperator, Query, Select, SelectFlavor, SelectItem, TableAlias,
+    TableFactor, TableWithJoins, Visit, Visitor, visit_expressions, visit_relations,
 };
 use pivotwell_dialect::folded;
 
@@ -43,7 +43,15 @@ impl Wanted {
             || contested.any(|name| columns.fields().find(name).is_none())
     }
 
-    fn note_contested(&mut self, select: &Select) {
+    /// Whether an expression may have been folded, for want of a type.
+    pub fn names_untyped(&self, columns: &Schema) -> bool {
+        let named = columns.fields().iter().filter(|it| self.names.contains(it.name()));
+        let named = Schema::new(named.cloned().collect::<Vec<_>>());
+        named.flattened_fields().iter().any(|it| it.data_type().is_null())
+    }
+
+    /// The bare names in `clauses` may be columns of the tables in `from`.
+    fn note_contested(&mut self, clauses: &impl Visit, from: &impl Visit) {
         let mut names = HashSet::new();
         let note = |expr: &Expr| {
             if let Expr::Identifier(name) = expr {
@@ -51,14 +59,11 @@ impl Wanted {
             }
             ControlFlow::<()>::Continue(())
         };
-        let _ = match self.depth {
-            0 => visit_expressions(&select.group_by, note),
-            _ => visit_expressions(select, note),
-        };
+        let _ = visit_expressions(clauses, note);
         if names.is_empty() {
             return;
         }
-        let _ = visit_relations(&select.from, |table| {
+        let _ = visit_relations(from, |table| {
             if let Some(table) = table.0.last().and_then(|it| it.as_ident()) {
                 self.contested.entry(folded(table)).or_default().extend(names.iter().cloned());
             }
@@ -94,8 +99,18 @@ fn break_if(takes_all: bool) -> ControlFlow<()> {
 impl Visitor for Wanted {
     type Break = ();
 
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+        if self.depth > 0 {
+            self.note_contested(&query.order_by, &query.body);
+        }
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
-        self.note_contested(select);
+        match self.depth {
+            0 => self.note_contested(&select.group_by, &select.from),
+            _ => self.note_contested(select, &select.from),
+        }
         let is_star = |item: &SelectItem| {
             matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..))
         };
