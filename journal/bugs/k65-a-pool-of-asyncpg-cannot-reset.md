@@ -11,3 +11,5 @@
 **Test.** `test_k65_…` in `tests/bugs/test_clients.py`.
 
 **Cost.** None.
+
+**Second try,** by a tester. Released an asyncpg pool's connection after 10 kinds of leftover (settings, open and failed blocks, a held cursor); the next user always got a clean session. It held.

@@ -12,3 +12,5 @@ had happened. So was ADBC, for a prepared `execute_update`.
 **Tests.** `test_k66_…` in `tests/bugs/test_drivers.py`, with both drivers.
 
 **Cost.** `executemany(sql, [])` runs a statement that has no parameters once, since the server cannot tell it from those.
+
+**Second try.** A tester sent updates in 15 ways, and each single one ran once. It found k73, and that a JDBC batch of several statements without parameters runs as one (k74).

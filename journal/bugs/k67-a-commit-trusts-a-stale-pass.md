@@ -18,3 +18,6 @@ and end of a transaction, and at each `SET`. A call fails if that write does, wi
 keeps a user's last 10,000 such sessions, and a stale pass of an older one is believed. None of this was timed.
 
 **Tried.** Refusing every commit after a reconnection needs no record, but fails all who only read, and cannot save a setting. A first fix left its pass to `DoPut`, and still committed half a transaction.
+
+**Second try.** A tester ran about 3,300 random transactions through 920 cuts and 12 restarts. Aimed cases found k72, and that a replaced session could overwrite
+its successor's record. A record now has a version (`k67_…` in `crates/catalog/src/passes.rs`).

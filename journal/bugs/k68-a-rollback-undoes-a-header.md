@@ -11,3 +11,5 @@
 **Test.** `test_k68_…` in `tests/bugs/test_drivers.py`.
 
 **Cost.** None.
+
+**Second try.** A tester found k71.

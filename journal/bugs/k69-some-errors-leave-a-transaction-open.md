@@ -11,3 +11,5 @@
 **Test.** `test_k69_…` in `tests/bugs/test_drivers.py`.
 
 **Cost.** None.
+
+**Second try.** A tester found that an invalid header, and a text of over 16 MiB, still left the transaction open. Both are mended, and tested.

@@ -17,7 +17,8 @@ import pytest
 
 from harness import maven
 from harness.cluster import Cluster, wait_until
-from tests.bugs import on_each_catalog
+from harness.proxy import Proxy
+from tests.bugs import known_issue, on_each_catalog
 
 SMALL = {"workers": 2, "slots": 2, "memory": "512MiB", "disk": "512MiB"}
 #: 40 MB, which is more than waits for a reader.
@@ -345,20 +346,31 @@ public class Updates {
     public static void main(String[] arguments) throws Exception {
         String url = "jdbc:arrow-flight-sql://" + arguments[0] + "/?useEncryption=false";
         Connection connection = DriverManager.getConnection(url);
-        connection.createStatement().executeUpdate("INSERT INTO t VALUES (2)");
-        connection.createStatement().execute("INSERT INTO t VALUES (3)");
-        connection.prepareStatement("INSERT INTO t VALUES (4)").executeUpdate();
+        try {
+            connection.createStatement().executeUpdate("INSERT INTO t VALUES (2)");
+            connection.createStatement().execute("INSERT INTO t VALUES (3)");
+            connection.prepareStatement("INSERT INTO t VALUES (4)").executeUpdate();
+        } catch (Exception error) {
+            error.printStackTrace();
+            System.exit(1);
+        }
         System.exit(0);
     }
 }
 """
 
 
-def test_k66_so_does_one_of_arrows_jdbc_driver(cluster, db, tmp_path):
-    (tmp_path / "Updates.java").write_text(UPDATES)
+def run_updates(cluster, folder, source: str) -> str:
+    """Returns what the program has written to its standard error."""
+    (folder / "Updates.java").write_text(source)
     driver = maven.jar("org.apache.arrow:flight-sql-jdbc-driver:18.3.0")
     java = ["java", "--add-opens=java.base/java.nio=ALL-UNNAMED", "-cp", driver]
-    subprocess.run([*java, tmp_path / "Updates.java", cluster.addresses["flight"]], check=True)
+    command = [*java, folder / "Updates.java", cluster.addresses["flight"]]
+    return subprocess.run(command, capture_output=True, text=True).stderr
+
+
+def test_k66_so_does_one_of_arrows_jdbc_driver(cluster, db, tmp_path):
+    print(run_updates(cluster, tmp_path, UPDATES))
     assert db.execute("SELECT a FROM t ORDER BY a").fetchall() == [(1,), (2,), (3,), (4,)]
 
 
@@ -460,3 +472,102 @@ def test_k67_the_late_reply_to_a_binding_splits_no_transaction(tmp_path, end):
                 it.close()
         with cluster.connect() as db:
             assert db.execute("SELECT a FROM t").fetchall() == ([] if end == "commit" else [(1,)])
+
+
+HEADER = "adbc.flight.sql.rpc.call_header."
+
+
+@pytest.fixture
+def proxy(cluster):
+    return Proxy(cluster.addresses["flight"])
+
+
+def ask(connection, sql: str) -> list[tuple]:
+    with connection.cursor() as cursor:
+        cursor.execute(sql)
+        return cursor.fetchall()
+
+
+def in_t(db) -> list[int]:
+    return [a for (a,) in db.execute("SELECT a FROM t ORDER BY a")]
+
+
+def test_k71_a_header_that_is_set_again_has_its_last_value(proxy):
+    with adbc.connect(f"grpc://{proxy.address}") as connection:
+        for zone in ["Asia/Tokyo", "America/New_York"]:
+            connection.adbc_connection.set_options(**{HEADER + "timezone": zone})
+            ask(connection, "SELECT 1")
+        with connection.cursor() as cursor:
+            for _ in range(4):
+                cursor.execute("SELECT current_setting('timezone') || ?", [""])
+                assert cursor.fetchall() == [("America/New_York",)]
+
+
+def test_k71_a_new_session_does_not_revive_a_header_that_was_overridden(proxy):
+    with adbc.connect(f"grpc://{proxy.address}", autocommit=True) as connection:
+        connection.adbc_connection.set_options(**{HEADER + "timezone": "Asia/Tokyo"})
+        ask(connection, "SET timezone = 'UTC'")
+        proxy.cut()
+        assert ask(connection, "SHOW timezone") == [("UTC",)]
+
+
+@pytest.mark.parametrize("end", ["commit", "rollback"])
+def test_k72_nothing_commits_by_itself_after_an_ending_has_failed(db, proxy, end):
+    connection = adbc.connect(f"grpc://{proxy.address}")
+    cursor = connection.cursor()
+    cursor.execute(INSERT, [2])
+    if end == "commit":
+        with pytest.raises((adbc.Error, OSError)):
+            ask(connection, "SELECT 1 / 0")
+    else:
+        proxy.cut()
+    for call in (
+        getattr(connection, end),
+        lambda: cursor.execute(INSERT, [3]),
+        connection.rollback,
+    ):
+        with contextlib.suppress(adbc.Error):
+            call()
+    assert in_t(db) == [1]
+
+
+def test_k72_a_drivers_transaction_has_a_successor_after_it_was_lost(db, proxy):
+    connection = adbc.connect(f"grpc://{proxy.address}")
+    ask(connection, "INSERT INTO t VALUES (2)")
+    proxy.cut()
+    with contextlib.suppress(adbc.Error):
+        ask(connection, "ROLLBACK")
+    ask(connection, "INSERT INTO t VALUES (3)")
+    connection.rollback()
+    assert in_t(db) == [1]
+
+
+@pytest.mark.parametrize("error", ["header", "long text"])
+def test_k69_so_does_one_that_comes_before_the_statement_is_read(db, proxy, error):
+    large = {"adbc.flight.sql.client_option.with_max_msg_size": str(1 << 27)}
+    connection = adbc.connect(f"grpc://{proxy.address}", db_kwargs=large)
+    ask(connection, "INSERT INTO t VALUES (2)")
+    cursor = connection.cursor()
+    if error == "header":
+        cursor.adbc_statement.set_options(**{HEADER + "statement_timeout": "abc"})
+    with pytest.raises(adbc.Error):
+        cursor.execute("INSERT INTO t VALUES (3) --" + "x" * (17 << 20) * (error == "long text"))
+    with contextlib.suppress(adbc.Error):
+        connection.commit()
+    assert in_t(db) == [1]
+
+
+def test_k73_a_driver_that_shows_no_pass_begins_no_transaction(cluster, db, tmp_path):
+    errors = run_updates(cluster, tmp_path, UPDATES.replace("INSERT INTO t VALUES (2)", "BEGIN"))
+    assert "0A000" in errors and in_t(db) == [1]
+
+
+@known_issue("Arrow's JDBC driver runs a batch of a statement without parameters only once")
+def test_k74_each_entry_of_a_batch_without_parameters_runs(cluster, db, tmp_path):
+    batch = """var batch = connection.prepareStatement("INSERT INTO t VALUES (4)");
+        batch.addBatch();
+        batch.addBatch();
+        batch.executeBatch();"""
+    single = 'connection.prepareStatement("INSERT INTO t VALUES (4)").executeUpdate();'
+    run_updates(cluster, tmp_path, UPDATES.replace(single, batch))
+    assert in_t(db) == [1, 2, 3, 4, 4]

@@ -38,7 +38,7 @@ mod variables;
 mod views;
 mod writes;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
@@ -88,6 +88,8 @@ pub struct Session {
     variables: Variables,
     /// What `RESET` goes back to.
     at_startup: Variables,
+    /// The variables that its client has set as options of the connection, since it began.
+    options: HashSet<&'static str>,
     transaction: Option<Transaction>,
     provisional: Option<Provisional>,
     savepoints_made: u64,
@@ -167,6 +169,7 @@ impl Session {
             has_effects: false,
             variables,
             at_startup,
+            options: HashSet::new(),
             transaction,
             provisional: None,
             savepoints_made: 0,

@@ -47,6 +47,10 @@ impl Service {
             }
             "ClosePreparedStatement" => return Ok(None),
             "BeginTransaction" => {
+                if guest.with_session(|session| session.is_barred()).await {
+                    // It ends the block even if it tells of a loss.
+                    let _ = run(guest, "ROLLBACK").await;
+                }
                 run(guest, "BEGIN").await?;
                 guest.with_session(Session::leave_block_to_driver).await;
                 pack(&ActionBeginTransactionResult {
@@ -56,9 +60,16 @@ impl Service {
             "EndTransaction" => {
                 let request: ActionEndTransactionRequest = unpack(body)?;
                 let commit = request.action() == EndTransaction::Commit;
-                guest.check_transaction(commit.then_some(&request.transaction_id))?;
-                guest.with_session(Session::unchain).await;
-                return run(guest, if commit { "COMMIT" } else { "ROLLBACK" }).await.map(|()| None);
+                let ended = async {
+                    guest.check_transaction(commit.then_some(&request.transaction_id))?;
+                    guest.with_session(Session::unchain).await;
+                    run(guest, if commit { "COMMIT" } else { "ROLLBACK" }).await
+                };
+                let ended = ended.await;
+                if ended.is_err() {
+                    guest.with_session(Session::bar_driver).await;
+                }
+                return ended.map(|()| None);
             }
             "CancelFlightInfo" => {
                 let request = CancelFlightInfoRequest::decode(body).map_err(malformed)?;

@@ -178,9 +178,25 @@ impl Guest {
     /// An error that the client is told of fails its transaction.
     pub async fn failing<T>(self: &Arc<Self>, outcome: Result<T>) -> Result<T> {
         if outcome.is_err() {
-            self.turn().await.fail().await;
+            self.fail().await;
         }
         outcome
+    }
+
+    pub async fn fail(self: &Arc<Self>) {
+        self.turn().await.fail().await;
+    }
+
+    /// For a client that shows no pass. It could lose its session unawares, and go on without it.
+    pub async fn check_stateless(self: &Arc<Self>, sql: &str) -> Result<()> {
+        let statements = self.turn().await.parse_with_marks(sql).await?;
+        if statements.is_empty() || !statements.iter().all(Statement::only_changes_session) {
+            return Ok(());
+        }
+        Err(Error::unsupported("BEGIN or SET as an update of a client that shows no pass")
+            .with_hint(
+                "Connect with a user name, since drivers then return the authorization header.",
+            ))
     }
 
     /// Runs `work` as a new statement. A caller that goes away cancels it, and it still ends in

@@ -28,13 +28,22 @@ const VERSION: &str = "pass version";
 pub struct Version {
     /// The same in all the sessions that have stood in for one another.
     session: i64,
+    /// How many of them came before this one.
+    predecessors: u32,
     /// How often the catalog has been told of a change.
-    records: u64,
+    records: u32,
+}
+
+impl Version {
+    /// Whatever a session records late is older than all that its successor says.
+    fn number(self) -> i64 {
+        i64::from(self.predecessors) << 32 | i64::from(self.records)
+    }
 }
 
 impl Default for Version {
     fn default() -> Self {
-        Self { session: rand::random(), records: 0 }
+        Self { session: rand::random(), predecessors: 0, records: 0 }
     }
 }
 
@@ -52,7 +61,9 @@ pub struct Carried {
 pub struct Record(Carried);
 
 impl Record {
-    pub fn new(carried: Carried) -> Self {
+    /// For a session that begins with `carried`.
+    pub fn new(mut carried: Carried) -> Self {
+        carried.version.predecessors = carried.version.predecessors.saturating_add(1);
         Self(carried)
     }
 
@@ -67,14 +78,15 @@ impl Record {
         let mut now = Carried { version: self.0.version, ..now };
         let has_first_change = matches!(
             (&self.0.transaction, &now.transaction),
-            (Some((_, Remains::Whole { is_lenient: true, .. })), Some((_, Remains::Lost)))
+            (Some((_, Remains::Whole { is_lenient: true, .. })), Some((_, Remains::Lost { .. })))
         );
         let is_recorded = may_be_missed || has_first_change || now.version.records > 0;
         if is_recorded && !now.means_the_same(&self.0) {
-            now.version.records += 1;
+            now.version.records = now.version.records.saturating_add(1);
             let (catalog, user) = (catalog.clone(), user.to_owned());
-            let (session, text) = (now.version.session, now.encode());
-            blocking(move || catalog.record_pass(&user, session, &text)).await?;
+            let (session, version, text) =
+                (now.version.session, now.version.number(), now.encode());
+            blocking(move || catalog.record_pass(&user, session, version, &text)).await?;
         }
         self.0 = now.clone();
         Ok(now)
@@ -94,7 +106,7 @@ impl Carried {
         let (catalog, user, session) = (catalog.clone(), user.to_owned(), self.version.session);
         let recorded = blocking(move || catalog.recorded_pass(&user, session)).await?;
         let recorded = recorded.and_then(|it| Self::decode(&it));
-        Ok(recorded.filter(|it| it.version.records > self.version.records).unwrap_or(self))
+        Ok(recorded.filter(|it| it.version.number() > self.version.number()).unwrap_or(self))
     }
 
     /// Whether neither has a setting or a change that the other would lose.
@@ -102,7 +114,7 @@ impl Carried {
         let block = |it: &Self| {
             it.transaction.as_ref().map(|(_, remains)| match remains {
                 Remains::Whole { settings, .. } => Some(settings.clone()),
-                Remains::Lost => None,
+                Remains::Lost { .. } => None,
             })
         };
         self.settings == other.settings
@@ -130,9 +142,11 @@ impl Carried {
             pairs = vec![(TOO_LONG.into(), String::new())];
         }
         if let Some((id, remains)) = &self.transaction {
-            let text = |remains| serde_json::to_string(&(id, remains)).unwrap_or_default();
+            let text =
+                |remains: &Remains| serde_json::to_string(&(id, remains)).unwrap_or_default();
             let whole = Some(text(remains)).filter(|it| it.len() <= MAX_SETTINGS_BYTES);
-            pairs.push((TRANSACTION.into(), whole.unwrap_or_else(|| text(&Remains::Lost))));
+            pairs
+                .push((TRANSACTION.into(), whole.unwrap_or_else(|| text(&remains.clone().lost()))));
         }
         pairs.push((VERSION.into(), serde_json::to_string(&self.version).unwrap_or_default()));
         URL_SAFE_NO_PAD.encode(serde_json::to_vec(&pairs).unwrap_or_default())

@@ -32,6 +32,8 @@ const POLL_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Service {
     pub peer: Peer,
+    /// Whether the call has shown one.
+    pub has_pass: bool,
     /// The address that the client called.
     pub reached_as: String,
     pub server: Server,
@@ -256,6 +258,9 @@ impl Service {
         if let Command::CommandPreparedStatementQuery(_) = command {
             prepared.only_run().await?;
             return Ok(Put::Bound(prepared));
+        }
+        if !self.has_pass {
+            self.guest.check_stateless(&prepared.sql).await?;
         }
         let runs = prepared.runs().await?;
         Ok(Put::Update(prepared.sql, runs))

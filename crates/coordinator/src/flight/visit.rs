@@ -18,6 +18,7 @@ use pivotwell_protocol::{Error, Identity, Result, SqlState};
 use tokio_util::sync::CancellationToken;
 use tonic::body::Body;
 use tonic::codegen::Service as _;
+use tonic::{Code, Status};
 
 use super::Server;
 use super::contract::{BETWEEN_TOKEN_AND_SESSION, SESSION_HEADER, USER_HEADER, malformed, status};
@@ -67,11 +68,13 @@ impl Visit {
             Ok(allowance) => allowance,
             Err(error) => return Ok(status(error).into_http()),
         };
-        if let Err(error) = guest.obey(settings_in(request.headers())).await {
+        if let Err(error) = guest.failing(guest.obey(settings_in(request.headers())).await).await {
             return Ok(status(error).into_http());
         }
         let reached_as = request.uri().authority().map(ToString::to_string).unwrap_or_default();
+        let has_pass = matches!(Credentials::read(request.headers()), Ok(Credentials::Pass { .. }));
         let service = Service {
+            has_pass,
             peer: self.peer,
             reached_as,
             server: self.server.clone(),
@@ -79,11 +82,16 @@ impl Visit {
         };
         let service = FlightServiceServer::new(service);
         let [is_get, is_put] = ["/DoGet", "/DoPut"].map(|it| request.uri().path().ends_with(it));
-        let has_pass = matches!(Credentials::read(request.headers()), Ok(Credentials::Pass { .. }));
         let request = request.map(|body| allowance.clone().meter(body, MAX_REQUEST_BYTES));
         let mut response =
             service.max_decoding_message_size(MAX_REQUEST_BYTES).call(request).await?;
-        if let Err(error) = allowance.answered() {
+        // A message that is too long is refused before the service sees it.
+        if Status::from_header_map(response.headers())
+            .is_some_and(|it| it.code() == Code::OutOfRange)
+        {
+            guest.fail().await;
+        }
+        if let Err(error) = guest.failing(allowance.answered()).await {
             return Ok(status(error).into_http());
         }
         if is_get && has_pass {
@@ -198,7 +206,9 @@ fn pass(token: &str, carried: &Carried) -> Option<HeaderValue> {
 /// The headers of a call that are named like variables.
 fn settings_in(headers: &HeaderMap) -> Vec<(String, String)> {
     let is_setting = |name: &str| name.starts_with("pivotwell.") || is_variable(name);
-    let settings = headers.iter().filter(|(name, _)| is_setting(name.as_str()));
+    // A driver adds a header's new value to its old ones.
+    let names = headers.keys().filter(|name| is_setting(name.as_str()));
+    let settings = names.filter_map(|name| Some((name, headers.get_all(name).iter().next_back()?)));
     settings
         .map(|(name, value)| (name.to_string(), String::from_utf8_lossy(value.as_bytes()).into()))
         .collect()
@@ -211,7 +221,7 @@ mod tests {
     #[test]
     fn a_pass_carries_its_settings_and_a_password_its_colons() {
         let settings = vec![("application_name".to_owned(), "a~b".to_owned())];
-        let transaction = Some((7, crate::session::Remains::Lost));
+        let transaction = Some((7, crate::session::Remains::Lost { is_chained: true }));
         let carried = Carried { settings, transaction, ..Carried::default() };
         let header = pass("t.1", &carried).unwrap();
         let read = Credentials::parse(header.to_str().unwrap());

@@ -57,11 +57,12 @@ impl Session {
         self.variables.all()
     }
 
-    /// Those that differ from what the session began with, but for what has yet to commit.
+    /// Those that differ from what the session began with, but for what has yet to commit. The next
+    /// session may begin with an option, so those count whatever their value is.
     pub fn changed_variables(&self) -> Vec<(String, String)> {
         let pairs = self.committed_variables().all().zip(self.at_startup.all());
-        let changed =
-            pairs.filter(|(now, before)| now != before && !now.0.starts_with("transaction_"));
+        let changed = pairs.filter(|(now, before)| now != before || self.options.contains(now.0));
+        let changed = changed.filter(|(now, _)| !now.0.starts_with("transaction_"));
         changed.map(|((name, value), _)| (name.into(), value)).collect()
     }
 

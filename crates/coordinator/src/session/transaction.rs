@@ -119,7 +119,19 @@ pub enum Remains {
         has_failed: bool,
         is_lenient: bool,
     },
-    Lost,
+    Lost {
+        /// It was a driver's, so whatever ends it begins the next.
+        is_chained: bool,
+    },
+}
+
+impl Remains {
+    pub fn lost(self) -> Self {
+        match self {
+            Self::Whole { is_lenient, .. } => Self::Lost { is_chained: is_lenient },
+            lost => lost,
+        }
+    }
 }
 
 impl Origin {
@@ -154,6 +166,11 @@ impl Command {
 }
 
 impl Statement {
+    /// Whether its whole effect is on the later statements of its session.
+    pub fn only_changes_session(&self) -> bool {
+        matches!(self.command, Command::Set { .. } | Command::Transaction(Control::Begin(_)))
+    }
+
     pub fn is_commit(&self) -> bool {
         matches!(self.command, Command::Transaction(Control::End { commit: true, .. }))
     }
@@ -229,6 +246,20 @@ impl Session {
         }
     }
 
+    /// A driver whose commit or rollback has failed begins no other block, and does not know that its
+    /// statements would commit one by one. So a failed block stays until it asks for a new one.
+    pub fn bar_driver(&mut self) {
+        self.begin(self.variables.modes());
+        if let Some(block) = &mut self.transaction {
+            block.failed.store(true, Relaxed);
+            (block.is_lost, block.is_chained) = (true, false);
+        }
+    }
+
+    pub fn is_barred(&self) -> bool {
+        self.block().is_some_and(|it| it.is_lost && !it.is_chained)
+    }
+
     fn has_nothing_to_protect(&self) -> bool {
         self.block().is_some_and(|it| it.is_lenient) && !self.has_uncommitted_changes()
     }
@@ -252,7 +283,7 @@ impl Session {
             || !(block.savepoints.is_empty() && self.cursors.is_empty())
             || block.snapshot.is_some()
         {
-            return Some(Remains::Lost);
+            return Some(Remains::Lost { is_chained: block.is_chained });
         }
         let mut settings = Vec::new();
         for (before, after, local) in [
@@ -273,7 +304,8 @@ impl Session {
         let block = self.block_for("a pass")?;
         let Remains::Whole { began, settings, has_read, has_failed, is_lenient } = remains else {
             block.failed.store(true, Relaxed);
-            block.is_lost = true;
+            (block.is_lost, block.is_chained) =
+                (true, remains == Remains::Lost { is_chained: true });
             self.loss = Some(lost_transaction());
             return Ok(());
         };
@@ -352,6 +384,7 @@ impl Session {
     pub fn set_for_good(&mut self, name: &str, value: Option<String>) -> Result<()> {
         self.set(name, value, false)?;
         let (name, value) = self.variables.show(name)?;
+        self.options.insert(name);
         if let Some(Transaction { start, savepoints, .. }) = &mut self.transaction {
             for mark in savepoints.iter_mut().map(|it| &mut it.mark).chain([start]) {
                 for variables in [&mut mark.variables, &mut mark.on_commit] {
@@ -444,7 +477,7 @@ impl Session {
         let ends = matches!(command, Command::Transaction(Control::End { .. }));
         if let Some(loss) = self.loss.take() {
             if ends {
-                self.end_transaction(false).await;
+                self.end(false, false).await?;
             }
             return Err(loss);
         }

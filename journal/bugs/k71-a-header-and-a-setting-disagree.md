@@ -1,0 +1,13 @@
+# k71: a time zone flipped between two headers, and came back after a `SET`
+
+**How it showed.** After ADBC's header `timezone` had been set twice, the same query gave one date and then another. And a reconnection undid a `SET` that had overridden a header.
+
+**Found by** a tester, in the second try at k68.
+
+**Cause.** The driver sends both values, and whichever differed from the last was obeyed. A pass had only what differed from the old session's start, while the new one starts from the present headers.
+
+**Fix.** Only a header's last value counts. A variable that was once set as an option is always in the pass.
+
+**Tests.** `test_k71_…` in `tests/bugs/test_drivers.py`.
+
+**Cost.** None.
