@@ -26,11 +26,12 @@ class Proxy:
         time.sleep(1)
 
     def _accept(self) -> None:
-        while True:
-            ends = self._listener.accept()[0], socket.create_connection(self._target)
-            self._pairs.append(ends)
-            for pair in [ends, ends[::-1]]:
-                threading.Thread(target=self._pass_on, args=pair, daemon=True).start()
+        with self._listener, contextlib.suppress(ConnectionRefusedError):
+            while True:
+                ends = self._listener.accept()[0], socket.create_connection(self._target)
+                self._pairs.append(ends)
+                for pair in [ends, ends[::-1]]:
+                    threading.Thread(target=self._pass_on, args=pair, daemon=True).start()
 
     def _pass_on(self, source: socket.socket, target: socket.socket) -> None:
         with contextlib.suppress(OSError):

@@ -482,12 +482,6 @@ def proxy(cluster):
     return Proxy(cluster.addresses["flight"])
 
 
-def ask(connection, sql: str) -> list[tuple]:
-    with connection.cursor() as cursor:
-        cursor.execute(sql)
-        return cursor.fetchall()
-
-
 def in_t(db) -> list[int]:
     return [a for (a,) in db.execute("SELECT a FROM t ORDER BY a")]
 
@@ -535,8 +529,9 @@ def test_k72_a_drivers_transaction_has_a_successor_after_it_was_lost(db, proxy):
     connection = adbc.connect(f"grpc://{proxy.address}")
     ask(connection, "INSERT INTO t VALUES (2)")
     proxy.cut()
-    with contextlib.suppress(adbc.Error):
+    with pytest.raises(adbc.Error, match="has ended with its session"):
         ask(connection, "ROLLBACK")
+    ask(connection, "ROLLBACK")
     ask(connection, "INSERT INTO t VALUES (3)")
     connection.rollback()
     assert in_t(db) == [1]

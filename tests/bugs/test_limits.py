@@ -409,7 +409,8 @@ def test_x26_a_checked_limit_keeps_its_order_and_its_offset(tmp_path):
 def test_x26_hidden_rows_whose_third_key_fails_are_not_multiplied(tmp_path):
     tables = """CREATE TABLE dim AS SELECT i id FROM generate_series(1, 100000) g(i);
         CREATE TABLE facts AS SELECT i id, i % 3 department, i::text b, i::text c,
-            CASE WHEN i % 30 = 2 THEN 'n/a' ELSE i::text END a FROM generate_series(1, 99999) g(i)"""
+            CASE WHEN i % 30 = 2 THEN 'n/a' ELSE i::text END a
+        FROM generate_series(1, 99999) g(i)"""
     view = f"""SELECT s.id FROM facts s {ONLY_ALLOWED}
         JOIN dim d0 ON d0.id = s.c::int + 1 JOIN dim d1 ON d1.id = s.b::int + 1
         JOIN dim d2 ON d2.id = s.a::int JOIN dim d3 ON d3.id = s.a::int"""
