@@ -430,6 +430,27 @@ def test_a25_a_few_wide_rows_are_not_moved_on_the_catalogs_word(tmp_path, lie):
         assert result.record.bytes_shuffled + result.record.bytes_broadcast < 10e6
 
 
+#: 160 MB in memory, and under 1 MB in the file.
+FORMS = {"forms": "SELECT i AS k, repeat(md5((i % 10)::text), 100) AS body FROM range(50000) t(i)"}
+MONTH = "SELECT i + {} AS k, repeat(md5(i::text), 700) AS body FROM range(300) t(i)"
+MONTHS = {f"m{n}": MONTH.format(300 * n) for n in range(8)}
+
+
+@pytest.mark.parametrize("wide", [FORMS, MONTHS], ids=["dictionary", "union"])
+def test_a25_nor_are_wide_rows_whose_tables_look_small(tmp_path, wide):
+    tables = wide | {
+        "claims": "SELECT i AS k, left(md5(i::text), 6) AS word FROM range(60000) t(i)"
+    }
+    united = " UNION ALL ".join(f"SELECT * FROM {name}" for name in wide)
+    sql = f"SELECT count(*), sum(strpos(body, word)) FROM ({united}) u JOIN claims USING (k)"
+    with running(tmp_path, workers=4, **tables) as (_, client):
+        catalog = Statistics(client, tables)
+        for lie in LIES["too_small"], only(claims=1e3):
+            catalog.set(lie)
+            record = client.run(sql, file_statistics="off").record
+            assert record.bytes_shuffled + record.bytes_broadcast < 10e6
+
+
 #: Round d of each has the numbers from 2^d to 2^(d+1) - 1, and `endless` has no last one.
 ROUNDS = """
     WITH RECURSIVE endless(n, d) AS (

@@ -27,8 +27,8 @@ const PLACES: usize = 8;
 const SMALL_TABLE: u64 = PLACES as u64 * ROWS_AT_A_PLACE;
 /// Where no scan is longer than this, a wrong plan costs less than the scouts would.
 const WORTH_SCOUTING: u64 = 100_000;
-/// Unless a table of a few wide rows is this large, and only the catalog says how many they are.
-const BYTES_WORTH_SCOUTING: Bytes = Bytes::mib(16);
+/// Unless the rows that only the catalog has counted are so wide that they have this size in all.
+const BYTES_WORTH_SCOUTING: Bytes = Bytes::mib(8);
 /// A scan is long if it has so many rows for each slot that one more round is little beside it.
 const LONG_SCAN_ROWS_A_SLOT: f64 = 200_000.0;
 const SLOTS_OF_A_LONG_SCAN: RangeInclusive<usize> = 4..=64;
@@ -99,7 +99,7 @@ impl Planner {
         let keys = joins.iter().flat_map(|join| &join.keys);
         let keys = keys.flat_map(|key| [key.probe, key.build]);
         let join_keys: Columns = keys.map(|column| self.facts.root(column)).collect();
-        if joins.is_empty() || !scans.iter().any(|scan| self.is_worth_scouting(scan)) {
+        if joins.is_empty() || !self.are_worth_scouting(&scans) {
             return;
         }
         for scan in scans {
@@ -115,10 +115,16 @@ impl Planner {
         }
     }
 
-    fn is_worth_scouting(&self, scan: &Scan) -> bool {
-        let bytes: Bytes = scan.extents.iter().map(|extent| extent.bytes).sum();
-        rows_of(&*scan.extents) > WORTH_SCOUTING
-            || bytes > BYTES_WORTH_SCOUTING && !self.facts.is_counted(scan.table)
+    fn are_worth_scouting(&self, scans: &[Scan]) -> bool {
+        // A dictionary hides a column's bytes from the footer, and the catalog may not know its width.
+        let bytes = |scan: &Scan| {
+            let columns = scan.fields.iter().map(|field| &field.1);
+            let by_width = self.facts.size(rows_of(&*scan.extents) as f64, columns).bytes;
+            by_width.max(scan.extents.iter().map(|extent| extent.bytes).sum())
+        };
+        let uncounted = scans.iter().filter(|scan| !self.facts.is_counted(scan.table));
+        scans.iter().any(|scan| rows_of(&*scan.extents) > WORTH_SCOUTING)
+            || uncounted.map(bytes).sum::<Bytes>() > BYTES_WORTH_SCOUTING
     }
 
     fn launch_scout(&mut self, scan: Scan, keys: Vec<ColumnId>) {
