@@ -24,4 +24,4 @@ both sides, at scale 10, tables that were said to be 1,000 times too small or to
 **Review of the replaced test.** It has the same bound, five lies for one, and the comparison that promise A9 words. It was looser in that it no longer
 compared with `adaptive = off`, which is the part that failed. That comparison is back, unchanged, as the test of [a31](a31-a-rollup-in-a-lucky-order.md).
 
-The long test of 67 has not yet run to its end: each try was on a busy machine, and was stopped first.
+The long test of 67 has since passed once, on a busy machine. Earlier tries were stopped before their end.

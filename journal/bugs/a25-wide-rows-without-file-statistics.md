@@ -16,8 +16,9 @@ were: one, where there were 346 of 140 KB each. They became the build side, and 
 
 **Cost.** One round of samples for such a query. None with the default settings.
 
-**Second try.** The first fix looked at each table alone, and at its size in the file. A tester got past it with a dictionary (163 MB moved in place
-of 6) and with a union of four tables of 15 MB. Now the sizes are added up, and each is the larger of the file's and of its rows times their width.
+**Second try.** Wide rows in Parquet, CSV, a stored table and lists held under six lies. But the first fix looked at each table alone, and at its size in the
+file. A tester got past it with a dictionary (163 MB moved in place of 6) and with a union of four tables of 15 MB.
+Now the sizes are added up, and each is the larger of the file's and of its rows times their width.
 
 **Seen on the way.** The search for an order takes a column that only a join's condition reads to be 8 bytes wide. So it can build on a wide table
 with true statistics too.

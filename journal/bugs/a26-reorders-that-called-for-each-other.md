@@ -11,3 +11,5 @@ which could undo the first. And `pivot_chaos` turned each new order's broadcast 
 **Fix.** Only a count begins a second review within one event. Chaos leaves a join alone once work has paid for one of its changes.
 
 **Test.** `a26_…` in `crates/simulator/src/tests.rs`. **Cost.** None is known.
+
+**Second try.** In [the runs against a28](a28-starting-over-renewed-the-allowance.md) no join came near 27 pivots.

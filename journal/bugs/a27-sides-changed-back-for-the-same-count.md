@@ -13,3 +13,6 @@ estimate and the same count. The judge had come to pass that if the reasons name
 
 **Cost.** With samples and footers both off, a second table with exactly the rows, the bytes and the lie of the first does not turn their join
 back. The next count that differs can.
+
+**Second try.** In [the runs against a28](a28-starting-over-renewed-the-allowance.md), which had tables of equal size, no join changed sides twice for the same
+figures and reason between two starts.

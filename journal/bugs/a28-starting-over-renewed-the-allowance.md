@@ -12,3 +12,6 @@
 **Test.** `a28_…` in `crates/simulator/src/tests.rs`.
 
 **Cost.** A join that had spent all its changes keeps its first plan until the work has grown by √2 and another count has come.
+
+**Second try.** 187 random joins of 2 to 40 tables over a volatile filter, on real clusters, under lies and `pivot_chaos`, with all workers killed up to
+three times. They started over 88 times and made 4,753 pivots, at most 14 of one join. Every answer was right, and no log had a gap.

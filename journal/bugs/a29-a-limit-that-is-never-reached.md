@@ -14,3 +14,7 @@ a join, or over a file whose rows are not known, a limit still counts as one tha
 reads twice a limit that is reached, under one strike.
 
 **Cost.** None. Such a stage no longer waits for second copies.
+
+**Second try.** 297 queries with limits below, at and above their rows, over Parquet, CSV, stored tables, unions, views and joins, with one to three of
+three workers killed. No row was doubled or lost. 25 ended in 40001, all after two kills or more, and none had a limit beyond the rows of a counted
+table. Iceberg was not tried.

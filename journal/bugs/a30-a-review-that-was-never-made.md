@@ -14,3 +14,6 @@ heartbeat makes it. Other reviews and rules go on meanwhile, with the other half
 **Test.** `a30_…` in `crates/planner/src/tests.rs`.
 
 **Cost.** Such a query plans more, within the same account.
+
+**Second try.** Chains of 3 to 60 joins with a table 1,000 times larger than was said, with no samples or footers, alone and beside 40 queries. Each plan
+was mended, and moved within 11% of the bytes of the true one. Nothing shows from outside whether a review was ever postponed.

@@ -9,8 +9,8 @@ had lost a race while inputs were computed again, 105 ms to 20. So it was rightl
 
 **Test.** `test_the_strategy_changes_after_the_client_has_rows`, replaced.
 
-**Review.** That lost the case of one small worker among large ones. It is back as `test_one_small_worker_among_large_ones_changes_the_strategy`, with
+**Review.** A reviewer found that this lost the case of one small worker among large ones. It is back as `test_one_small_worker_among_large_ones_changes_the_strategy`, with
 the first test's query, faults and assertions. Only if the timeline shows that the small worker neither refused a slice nor made one is the query
-put again, and every answer is checked.
+put again, and every answer is checked. A second review found it as strict as the first test.
 
 **Cost.** None.

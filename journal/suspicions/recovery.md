@@ -32,3 +32,4 @@ The changes since `2a11e0a` were read by somebody who had not made them.
 
 A start over still forgets on which counts a join has changed sides. It puts the join on its first sides, so the same swap again is no change back.
 The judge of `2a11e0a` forgot that and all else, since joins then got new ids. `checker/tests.rs` shows the judge made-up logs that it must condemn.
+Somebody who had not made this change then compared it with `2a11e0a`, and found it at least as strict.
