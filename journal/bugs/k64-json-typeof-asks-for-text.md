@@ -10,3 +10,5 @@ no other spelling, so it was passed over.
 **Fix.** It goes the same way as the others, in `syntax/macros.rs`.
 
 **Test.** `test_k64_…` in `tests/bugs/test_parameters.py`.
+
+**Second try.** Constants, columns and parameters of five declared types held, for `jsonb_typeof` too.

@@ -19,5 +19,5 @@ and `greatest`, `least` and recursion, compare trimmed keys and yield the values
 
 **Cost.** Rows with a `char(n)` are grouped and joined by a key, as those with a float are. Over Flight SQL such a field is `LargeUtf8`.
 
-**Second try.** A tester found that `array_remove` with a `name` now kept the padding, and that `coalesce` of rows took a `text` field for a `char(n)`.
+**Second try.** With some 11,000 random statements, a tester found that `array_remove` with a `name` now kept the padding, and that `coalesce` of rows took a `text` field for a `char(n)`.
 Both are mended. Two other finds were older: q128 and q130.

@@ -10,3 +10,5 @@
 **Fix.** They are spelled with `IS DISTINCT FROM NULL`. As in PostgreSQL, that is now a plain test of the value, of any type.
 
 **Test.** `test_q121_…` in `tests/bugs/test_statements.py`.
+
+**Second try.** `mode`, percentiles, `num_nulls` and `IS DISTINCT FROM NULL` held for 37 kinds of value, and for random rows.

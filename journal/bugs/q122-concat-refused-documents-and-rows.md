@@ -9,3 +9,5 @@
 **Fix.** `functions/stock.rs` lets such arguments pass as a plan is written, as it does decimals.
 
 **Test.** `test_q122_…` in `tests/bugs/test_statements.py`.
+
+**Second try.** `concat`, `concat_ws` and `format` of 37 kinds of value beside `jsonb` and UUIDs held.

@@ -9,3 +9,5 @@
 **Fix.** Both clauses bind their keys in one way.
 
 **Test.** `test_q123_…` in `tests/bugs/test_statements.py`.
+
+**Second try.** `DISTINCT ON` of 37 kinds of value held, by position, and with and without an order.

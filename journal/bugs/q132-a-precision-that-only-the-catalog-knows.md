@@ -1,7 +1,7 @@
 # q132: grouping sets take a `timestamp` and its cast to `timestamp(6)` for one key (open)
 
 **How it shows.** `GROUP BY GROUPING SETS ((at), (at::timestamp(6)))` shows the value twice in each row. PostgreSQL has two keys, and so a NULL
-in each row.
+in each row. The reverse holds for a `name[]` and its cast to `name[]`, as a tester found: `operand_of` does not know the steps of that cast.
 
 **Found by** the fixer of [q114](q114-a-cast-to-text-or-numeric-is-another-key.md), of which it is the rest.
 

@@ -707,6 +707,19 @@ def test_q117_one_sides_own_key_of_using_is_a_copy(agree):
         INSERT INTO q117 VALUES (1.125, 1.125); SELECT * FROM q117""")
 
 
-@known_issue("grouping sets take a timestamp and its cast to timestamp(6) for one key")
-def test_q132_a_precision_that_changes_nothing_makes_another_key(agree):
-    agree(two_keys("ts", "timestamp(6)"))
+@known_issue("grouping sets miscount the keys beside a cast to timestamp(6) or name[]")
+@pytest.mark.parametrize("value, cast", [("ts", "timestamp(6)"), ("ARRAY[v::name]", "name[]")])
+def test_q132_a_cast_is_a_key_of_its_own_where_it_is_in_postgres(agree, value, cast):
+    agree(two_keys(value, cast))
+
+
+@known_issue("a varchar or a name is taken for text after a few rare choices")
+@cases(
+    values="SELECT x = c FROM codes, LATERAL (VALUES (v), (c)) z (x) ORDER BY c, x",
+    parameter="""PREPARE p (varchar) AS SELECT (SELECT $1) = c FROM codes ORDER BY c;
+        EXECUTE p ('a ')""",
+    name="""CREATE TABLE q133 AS SELECT coalesce(v::name, v::text) AS x FROM codes WHERE false;
+        INSERT INTO q133 VALUES (repeat('a', 70)); SELECT length(x) FROM q133""",
+)
+def test_q133_a_varchar_and_a_name_keep_their_types(agree, sql):
+    agree(sql)
