@@ -7,10 +7,14 @@
 **Cause.** Two. A `LATERAL` item was computed for the distinct lists and joined back on them, so each item carried its whole list.
 And DataFusion's operator makes all rows of one list in one batch.
 
-**Fix.** An item that only takes lists apart is applied to the outer rows themselves (`dialect/src/subquery/items.rs`). Deferred
+**Fix.** An item that only takes lists apart, and that no other join follows, is applied to the outer rows themselves (`dialect/src/subquery/items.rs`). Deferred
 errors pass an `unnest` as they passed that join. The operator is now our own, and ends a batch anywhere.
 
 **Tests.** `test_c45_…` in `tests/bugs/test_budgets.py`.
 
-**Cost.** Equal lists of many rows are taken apart once for each row. A query that reads the list beside its items, and a `LEFT JOIN`
+**Cost.** Equal lists of many rows are taken apart once for each row. A query that reads the list beside its items, one with a later join or subquery, and a `LEFT JOIN`
 with a condition or computed columns, still copy it for each item, but a batch at a time.
+
+**Second try.** A tester found that the fix, which then took every such item, raised the errors of rows that a later join or an `IN` drops:
+`FROM docs, jsonb_array_elements(j) WHERE id IN (SELECT …)`. Joins can be put in any order, and an `unnest` cannot. So an item
+that another join follows is a join again.

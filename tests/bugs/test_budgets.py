@@ -294,6 +294,29 @@ def test_c45_short_ones_are_as_in_postgresql(roomy, referee, sql):
     assert Counter(outcome(roomy, sql)) == Counter(referee.execute(sql).fetchall())
 
 
+def test_c45_a_row_that_a_later_join_drops_raises_no_error_in_a_function(small):
+    items = [
+        ", jsonb_array_elements(j) u",
+        " LEFT JOIN LATERAL jsonb_array_elements(j) u ON true",
+        ", unnest(string_to_array(csv, ',')::int[]) u",
+        ", generate_series(1, 6 / n) u",
+    ]
+    queries = [
+        "SELECT u::text FROM docs d{} WHERE d.id = 1",
+        "SELECT u::text FROM docs d{} WHERE d.id IN (SELECT id FROM good)",
+        "SELECT u::text FROM docs d{} WHERE EXISTS (SELECT FROM good WHERE good.id = d.id)",
+        "SELECT u::text FROM docs d{} WHERE d.id = (SELECT max(id) FROM good)",
+        "SELECT u::text FROM docs d{}, good g WHERE g.id = d.id",
+        "SELECT u::text FROM good JOIN (SELECT id, u FROM docs{}) v USING (id)",
+    ]
+    with small.connect() as connection:
+        connection.execute("CREATE TABLE docs (id int, csv text, j jsonb, n int) WITH (copies = 1)")
+        connection.execute("INSERT INTO docs VALUES (1, '1,2', '[1,2]', 3), (2, 'x,y', '{}', 0)")
+        connection.execute("CREATE TABLE good WITH (copies = 1) AS SELECT 1 AS id")
+        for sql in [query.format(item) for query in queries for item in items]:
+            assert sorted(connection.execute(sql).fetchall()) == [("1",), ("2",)], sql
+
+
 @pytest.mark.parametrize(
     "sql",
     [

@@ -47,6 +47,8 @@ struct Unnester {
     names_given: usize,
     /// How many subqueries enclose the node at hand.
     depth: usize,
+    /// Whether a join or a subquery above the node at hand may drop its rows.
+    is_joined_later: bool,
     /// Rows that the node at hand reads twice, and that could come out differently. None contains one
     /// that follows it.
     repeated: Vec<LogicalPlan>,
@@ -157,10 +159,14 @@ impl Unnester {
             other => other,
         };
         let lateral = matches!(&plan, LogicalPlan::Join(join) if may_be_lateral(join, self.depth));
-        let plan = match plan {
-            LogicalPlan::Subquery(subquery) => return self.subquery(subquery),
-            _ => map_inputs(plan, |input| self.plan(input))?,
-        };
+        if let LogicalPlan::Subquery(subquery) = plan {
+            return self.subquery(subquery);
+        }
+        let is_joined_later = self.is_joined_later;
+        self.is_joined_later |=
+            matches!(plan, LogicalPlan::Join(_)) || mentions(&plan, is_subquery);
+        let plan = map_inputs(plan, |input| self.plan(input))?;
+        self.is_joined_later = is_joined_later;
         match plan {
             LogicalPlan::Join(join) if lateral && refers_to(&join.right, join.left.schema()) => {
                 self.lateral(join)

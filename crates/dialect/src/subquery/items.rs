@@ -1,6 +1,8 @@
 //! Applies a `LATERAL` item that only takes lists apart, as in `FROM t, unnest(t.a)`, to the outer rows.
 //!
-//! As a join it would carry each list beside each of its items, to find their row again.
+//! As a join it would carry each list beside each of its items, to find their row again. But only
+//! as a join can it be put after other joins, whose dropped rows must raise no error in it. So this
+//! is for an item that no other join follows.
 
 use datafusion::common::{Column, RecursionUnnestOption, Result};
 use datafusion::functions_nested::expr_fn::cardinality;
@@ -25,7 +27,8 @@ impl Unnester {
         item: &LogicalPlan,
         keeps_rows: bool,
     ) -> Result<Option<LogicalPlan>> {
-        if !takes_lists_apart(item, outer) || keeps_rows && !only_names_items(item)? {
+        let is_last = !self.is_joined_later && self.depth == 0;
+        if !is_last || !takes_lists_apart(item, outer) || keeps_rows && !only_names_items(item)? {
             return Ok(None);
         }
         let (rows, values) = self.apply(outer, item, keeps_rows)?;
