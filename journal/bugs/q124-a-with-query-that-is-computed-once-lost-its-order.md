@@ -14,3 +14,5 @@ That removed the rule for `MATERIALIZED` above a sort, and the search for keys t
 **Test.** `test_q124_…` in `tests/bugs/test_statements.py`.
 
 **Cost.** The keys are stored with the result, if a reader needs the order.
+
+**Second try.** About 1,100 statements held: keys that are computed, random or can fail, several readers, and chains of 25 queries.

@@ -17,3 +17,7 @@ then dropped, so a condition that was pushed down gives the plan that it gave be
 
 **Left as it is.** The tester also saw that a series of 300,000 rows comes in no order. A window now sorts it. A limit would have to read
 all of it, and `string_agg` would need several times the memory, so they do not. [q63](q63-order-of-items.md) left that too, and no document promises that order.
+
+**Second try.** Correlated and volatile conditions, nested limits and windows over series held. Two more costs showed. A window without an order
+sorts a series even under a `LIMIT`, so three rows of 300 million took over 8 s instead of 1.4 s. And `array_agg` of a volatile value over 100,000
+keys of 1.3 kB is 53200 on 192 MiB, as that of any other value is. It had come in no order.

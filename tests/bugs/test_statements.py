@@ -723,3 +723,9 @@ def test_q132_a_cast_is_a_key_of_its_own_where_it_is_in_postgres(agree, value, c
 )
 def test_q133_a_varchar_and_a_name_keep_their_types(agree, sql):
     agree(sql)
+
+
+@known_issue("where scales meet, the client gets the same number with other trailing zeros")
+def test_q134_a_number_reaches_the_client_with_its_own_zeros(referee, ours):
+    sql = "SELECT unnest(ARRAY[id::numeric(5, 2), 1.5]) FROM u ORDER BY 1"
+    assert repr(outcome(ours, sql)) == repr(outcome(referee, sql))
