@@ -17,3 +17,6 @@ has the aggregate make it (`dialect/src/picking.rs`). That call spills as `media
 **Left.** The result of `array_agg` is itself one value of 48 MB, which is all that such a worker can reserve. Only a format that
 holds one value in parts could carry it, in every operator, and that was not tried. Its case of the long test is expected to fail.
 A fraction that differs by group, and a volatile value, still need the list.
+
+**Second try.** About 280 statements over 23 kinds of value, with FILTER, DESC, ROLLUP, HAVING, windows and correlation, and 12 over 500,000
+rows on 192 MiB, all agreed with PostgreSQL.

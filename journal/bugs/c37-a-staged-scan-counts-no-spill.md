@@ -11,3 +11,5 @@ The metrics that were handed from operator to operator for this are gone.
 **Test.** `test_c37_…` in `tests/bugs/test_budgets.py`.
 
 **Cost.** One atomic addition for each write. The figure is now of bytes on disk, so it differs a little from the old one.
+
+**Second try.** A window, a `count(DISTINCT)` and a `mode` that spill showed bytes, and a small query none.

@@ -14,3 +14,8 @@ are never disturbed. The worker lets in whoever the scheduler sends.
 **Tests.** `test_c38_…` in `tests/bugs/test_stability.py`, and `c38_…` among the tests of the worker's memory.
 
 **Cost.** Only where over 16 guests' tasks linger on one worker: a displaced attempt's work is lost, and counts in `attempts_retried`.
+
+**Second try.** Up to 30 users with long queries and inserts on one worker of 192 MiB got 276 exact results, and short queries waited at
+most 6.7 s. Five long ones met a timeout of 200 s on an overloaded machine. No guest was displaced, so that path was not tried.
+Its fixer's two tries with long queries that do end had exact answers too, but none of those was displaced either. A displaced attempt is
+abandoned as a failed one is, and no test follows one to its query's end.

@@ -14,3 +14,6 @@ The same happens when the seat is due to a query at another coordinator.
 **Tests.** `test_c39_…` in `tests/bugs/test_stability.py`, and `c39_…` in `scheduler/src/admission.rs`.
 
 **Cost.** A query's `state` can go from `running` back to `queued`, and its rows then pause.
+
+**Second try.** Fifteen sessions shared 8 places at two coordinators while two workers were killed. Nineteen queries were seen to go back to
+the queue, and all 120 answers and 56 inserts were exact.

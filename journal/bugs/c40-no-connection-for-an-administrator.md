@@ -11,3 +11,5 @@
 **Test.** `test_c40_…` in `tests/bugs/test_stability.py`.
 
 **Cost.** None.
+
+**Second try.** With every connection taken, exactly eight administrators got in, their seats came back, and no other user got one.

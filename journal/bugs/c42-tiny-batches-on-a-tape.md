@@ -12,3 +12,5 @@ put the texts of each into a buffer of 16 KiB, and then on a tape, which held ba
 **Test.** `test_c42_…` in `tests/bugs/test_budgets.py`.
 
 **Cost.** One more copy of rows that are on their way to disk, if they are a slice.
+
+**Second try.** `count(DISTINCT text)` beside `mode`, under a CUBE and 12 ROLLUPs on 192 MiB, agreed with PostgreSQL.

@@ -14,3 +14,6 @@ there each piece now ends when it fills a batch. The refusal is gone. Texts insi
 **Tests.** `test_c43_…` in `tests/bugs/test_budgets.py`, against PostgreSQL.
 
 **Cost.** The arguments of a call that yields texts or lists are measured first.
+
+**Second try.** Twelve windows with large results on 192 MiB, among them shrinking, sliding and filtered frames, each beside three other
+calls, agreed with PostgreSQL.

@@ -12,3 +12,6 @@ Columns of text were given offsets for that reason, but not the texts inside oth
 **Test.** `test_c44_…` in `tests/bugs/test_budgets.py`.
 
 **Cost.** A window copies such texts once.
+
+**Second try.** Fifteen window calls over 20 kinds of value, most of them nested, as arguments and as keys, gave no regression. These were
+small tables, so they tried the answers and not the memory.

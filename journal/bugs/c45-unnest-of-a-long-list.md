@@ -18,3 +18,5 @@ with a condition or computed columns, still copy it for each item, but a batch a
 **Second try.** A tester found that the fix, which then took every such item, raised the errors of rows that a later join or an `IN` drops:
 `FROM docs, jsonb_array_elements(j) WHERE id IN (SELECT …)`. Joins can be put in any order, and an `unnest` cannot. So an item
 that another join follows is a join again.
+Its other statements, about 1,400 over 35 kinds of item, with recursion, volatile lists and views that hide rows, had no wrong row and
+showed no hidden one.
