@@ -13,3 +13,5 @@ the sum of squares of the distinct values. The sum gets its zeros as in q87, and
 **Test.** `test_q116_…` in `tests/bugs/test_numerics.py`.
 
 **Cost.** Of a plain `numeric`, such a call takes three distinct aggregates and a sum, where it took one. That was not timed.
+
+**Second try.** Five spreads with `DISTINCT` over eight operands, with `FILTER`, `ROLLUP`, `HAVING`, no rows and correlation, in 240 statements. None differed.

@@ -13,3 +13,5 @@ A view's column, and a result's, still have the modifier of their Arrow type.
 **Test.** `test_q118_…` in `tests/bugs/test_numerics.py`.
 
 **Cost.** One more field in a message between a coordinator and its own planning process.
+
+**Second try.** Eleven declared types, their copies by `CREATE TABLE AS`, and a table that the earlier program made. None differed.

@@ -13,3 +13,6 @@ where a set operation has the types of its first input, so the cast seemed to be
 **Test.** `test_q119_…` in `tests/bugs/test_numerics.py`.
 
 **Cost.** In such a statement, a column in which several scales meet is a plain `numeric`, which is slower.
+
+**Second try.** `UNION ALL`, `EXCEPT` and `INTERSECT` of 81 pairs of numbers held. The shared column of an inner `USING` of an integer and a `numeric(10, 2)`
+was still printed as 2.00. It is now taken from the side that PostgreSQL takes it from.

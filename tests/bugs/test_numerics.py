@@ -125,3 +125,10 @@ def test_q126_a_logarithm_near_a_power_of_ten_has_postgresqls_decimals(engines, 
 )
 def test_q130_distinct_values_of_a_subquery_or_a_draw_are_sorted(engines, sql):
     assert_same(engines, sql)
+
+
+@pytest.mark.parametrize("left", ["id", "price", "v", "price * 1.0"])
+@pytest.mark.parametrize("right", ["id", "price", "v", "price::numeric(12, 3)"])
+def test_q119_a_shared_column_has_the_zeros_of_postgresqls_side(engines, left, right):
+    a, b = (f"(SELECT {it} AS x FROM amounts)" for it in (left, right))
+    assert_same(engines, f"SELECT x::text FROM {a} a JOIN {b} b USING (x)")

@@ -394,7 +394,14 @@ fn merged(
     let has_two_scales = first != second && is_fraction(&first) && is_fraction(&second)
         || may_round && modifiers(&left, sides[0].0) != modifiers(&right, sides[1].0);
     let own = |side| if has_two_scales { NAMED_CAST.call(vec![side]) } else { side };
+    // Equal numbers can differ in their zeros. PostgreSQL shows the right one only if that alone needs
+    // no conversion, and it counts the loss of a declared scale as one.
+    let has_zeros = kind == JoinType::Inner && is_fraction(&second) && suffices(&second);
+    let [left_has_scale, right_has_scale] = [(&left, sides[0].0), (&right, sides[1].0)]
+        .map(|(key, rows)| has_zeros && !modifiers(key, rows).is_empty());
     match kind {
+        _ if left_has_scale && !right_has_scale => Ok(own(right)),
+        _ if right_has_scale && !suffices(&first) => widened(left, &second),
         JoinType::Inner | JoinType::Left if suffices(&first) => Ok(own(left)),
         JoinType::Inner | JoinType::Right if suffices(&second) => Ok(own(right)),
         JoinType::Right => widened(right, &first),
