@@ -31,3 +31,6 @@ all that heard of the commit are within the half that is away: a cluster of two 
 
 **Second try.** The claim that no byte tells a record that was put back was false, and emptied disks counted as witnesses.
 Both are mended above.
+
+**Third try**, at the home. A coordinator noted it only once, so a failover that it had lived through was held against the catalog at its next start, and workers
+with scratch disks needed `ACCEPT CATALOG`. It is now compared once a second.

@@ -12,3 +12,5 @@ and listed the new ones only in a later round.
 A coordinator reads the catalog again before it counts witnesses, and opens a new epoch if its own was closed meanwhile.
 
 **Tests.** `test_p47_…` in `tests/bugs/test_recovery.py`. **Cost.** None.
+
+**Second try.** It holds across restarts, and a worker that comes back is a witness again. But `RECOVER CATALOG` marked every disk as changed, and so waited again for those that had been given up, and failed. It now leaves them as they are.

@@ -443,6 +443,23 @@ def test_p26_a_standby_that_lagged_and_alone_is_left_is_refused(tmp_path):
         assert state_of(cluster, "SELECT * FROM v") == "55000"
 
 
+def test_p26_a_failover_that_was_lived_through_is_not_held_against_the_catalog(tmp_path):
+    def has_settled() -> bool:
+        with psycopg.connect(cluster.catalog) as database:
+            ((home,),) = database.execute("SELECT value FROM counters WHERE name = 'home'")
+        return home >> 32 > 1
+
+    with started(tmp_path, catalog="postgres") as cluster:
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        cluster.postgres.fail_over()
+        wait_until(has_settled, "it to note its new timeline")
+        cluster.stop()
+        for worker in cluster.workers:
+            shutil.rmtree(worker.dir)
+        cluster.start()
+        assert run(cluster, "SELECT * FROM v") == [(1,)]
+
+
 def test_p26_a_coordinator_that_has_its_record_starts_with_any_disks(cluster):
     run(cluster, "CREATE VIEW v AS SELECT 1")
     kill_all(cluster)
@@ -705,6 +722,14 @@ def test_p47_disks_that_an_acceptance_gave_up_are_not_waited_for_again(tmp_path)
         cluster.restart(cluster.coordinator, empty_disk=True)
         await_workers(cluster, 1)
         assert run(cluster, NUMBERS) == [(1,)]
+        backup = back_up(cluster)
+        run(cluster, "CREATE VIEW v AS SELECT n FROM t")
+        replace_catalog(cluster, backup)
+        cluster.restart(cluster.coordinator, empty_disk=True)
+        cluster.restart(cluster.workers[0])
+        await_workers(cluster, 1)
+        run(cluster, RECOVER)
+        assert run(cluster, "SELECT n FROM v") == [(1,)]
 
 
 @pytest.mark.parametrize("then", ["had no users", "had another password"])

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pivotwell_keeper::{Epoch, Epochs};
+use pivotwell_keeper::{Epoch, Epochs, LEAP};
 use pivotwell_protocol::{ArchiveMark, ArchiveSpan, EpochId, Error, Result, SqlState};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
@@ -210,7 +210,9 @@ impl Changes {
         let (version, revision) = (values![db.counter("tables")?], values![db.counter(REVISION)?]);
         db.execute("UPDATE tables SET version = $1", &version)?;
         db.execute("UPDATE stored_tables SET changed = $1, purged = $1, appended = $1", &revision)?;
-        db.execute("UPDATE disks SET changed = $1", &revision)?;
+        // A disk that has not changed since an acceptance stays given up.
+        let sql = "UPDATE disks SET changed = $1 WHERE changed = 0 OR $1 - changed <= $2";
+        db.execute(sql, &values![db.counter(REVISION)?, LEAP / 2])?;
         db.advance(RECOVERIES, 1)?;
         forget_running_queries(db)?;
         begin_lineage(db).map(|()| true)

@@ -14,7 +14,6 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::StreamExt;
@@ -50,8 +49,6 @@ pub(super) struct Witnesses {
     recorded: Mutex<Option<(u64, bool)>>,
     /// The latest revision that enough witnesses have.
     told: Mutex<u64>,
-    /// The catalog has been told that it is believed where it is.
-    has_settled: AtomicBool,
 }
 
 /// The catalog is believed once nothing stands against it, and then until a disk is found to be ahead.
@@ -104,8 +101,8 @@ impl Witnesses {
         };
         let (standing, was_shared) =
             (Mutex::new(Standing { behind, awaited }), record.is_some_and(|it| it.is_shared));
-        let (recorded, told, has_settled) = Default::default();
-        Ok(Self { path, cluster, boot, was_shared, standing, recorded, told, has_settled })
+        let (recorded, told) = Default::default();
+        Ok(Self { path, cluster, boot, was_shared, standing, recorded, told })
     }
 
     pub fn believe(&self) -> bool {
@@ -358,10 +355,8 @@ impl Storage {
     }
 
     pub(super) fn believe_catalog(&self) -> Result<()> {
-        if !self.0.witnesses.has_settled.load(Relaxed) {
-            self.0.catalog.settle()?;
-            self.0.witnesses.has_settled.store(true, Relaxed);
-        }
+        // At every review, since it may have lived through a failover.
+        self.0.catalog.settle()?;
         if std::mem::take(&mut *self.0.witnesses.standing.lock()).awaited.is_some() {
             self.0.round_wanted.notify_one();
         }
