@@ -14,3 +14,6 @@ same, by its monotonic clock, and the keeper closes an epoch after 10 s of that.
 **Tests.** `test_p44_…` in `tests/bugs/test_clocks.py`.
 
 **Cost.** Each coordinator reads the open epochs once a second.
+
+**Second try.** Open transactions at two coordinators outlived 13 s without the database, 13 s with both paused, and a pause of 7 s. After one of 16 s
+only the sleeper's failed. No clock was set.

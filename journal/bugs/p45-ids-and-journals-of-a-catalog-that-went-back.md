@@ -17,3 +17,6 @@ from the clock, in steps of 0.1 ms, which is faster than any cluster uses them.
 
 **Left.** A file that is put back by hand, and lacks no change to a table, a view or a user, is the latest for all that any node knows.
 It gives out the ids since it was copied again.
+
+**Second try.** One backup was restored three times, and the ids rose each time. Those of 14 digits worked in pg_stat_activity and CANCEL QUERY, from
+another coordinator.

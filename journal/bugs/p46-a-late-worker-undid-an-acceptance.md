@@ -10,3 +10,6 @@ whether a catalog accounts for a commit. That for archives and coordinators knew
 **Fix.** There is one rule, `Epochs::know`. The worker's later files are set aside, as the others' were.
 
 **Test.** `test_p46_…` in `tests/bugs/test_recovery.py`, on both catalogs. **Cost.** None.
+
+**Second try.** Some fifteen acceptances under load, most with a worker away that came back later. None was undone. Workers of another cluster were
+still refused by a catalog that had been accepted, and kept their files.

@@ -19,3 +19,6 @@ half of the disks that it knows, and at least one, whatever the coordinator's re
 
 **What failed.** At first only a disk that the catalog knew could be the one. A standby that had missed nothing but the replacement of all disks was then refused.
 Now any disk will do that remembers a commit, and a catalog that is not believed tells none.
+
+**Second try.** Some thirty restores under load, with disks swapped, renamed, retired and emptied since the backup. No old answer was given. With one
+of three disks up, which had missed the last commit, a restored catalog waited.

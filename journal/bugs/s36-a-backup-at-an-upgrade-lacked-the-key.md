@@ -11,3 +11,6 @@ a start completes the views of earlier versions, and it stamped that change. The
 **Fix.** A backup makes the key, if there is none, before it copies the catalog. The views are completed before the coordinator has an epoch, so with no stamp.
 
 **Test.** `test_s36_…` in `tests/bugs/test_upgrade.py`, on both catalogs. **Cost.** None.
+
+**Second try.** A backup by the new program of a stopped cluster of either earlier version was restored after later commits, and so was a backup from
+before the upgrade to this layout. RECOVER CATALOG brought everything back each time.

@@ -13,3 +13,6 @@ keywords of a connection string and `=`. The refusal quotes none of it.
 **Test.** `test_s37_…` in `tests/bugs/test_catalog.py`.
 
 **Cost.** A file with such a name must be written with `./` in front.
+
+**Second try.** Five more ways to name a server. Spaces around `=` are refused. A connection string that begins with a rarer keyword, one like
+`Host=…;Password=…`, a scheme in capitals with one slash and `user:password@host:port` were still taken for files. That is left.

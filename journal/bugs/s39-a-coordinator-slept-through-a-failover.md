@@ -21,3 +21,6 @@ that was read to fill a cache counts as seen.
 and a disk that is rolled back.
 
 **Left.** Tables that are dropped and restored inside one database, while a coordinator sleeps with its connections open, are in the same run.
+
+**Second try.** Under checked load, a coordinator slept through four failovers to a standby that lagged, and the server was restarted or lost a
+backend eleven times. No confirmed row was missing, and no answer was wrong.

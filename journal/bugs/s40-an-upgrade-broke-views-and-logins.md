@@ -13,3 +13,6 @@ that could already be stored, and a session does not begin with a setting that i
 **Tests.** `test_s40_…` in `tests/bugs/test_upgrade.py`. **Cost.** None.
 
 **Left.** A view that has such a column and also a `*` over a table must be made again. That version did not record what the `*` stood for, so positions could be wrong.
+
+**Second try.** Some thirty views of each earlier version, of many shapes, and a stored default that is now refused, through an upgrade, a restart and
+a recovery. All kept their names and rows, but for the spaces that char(5) now has, and users could log in.

@@ -14,3 +14,6 @@ commit that the catalog did not yield, by the commit itself or by a round.
 **Test.** `test_s41_…` in `tests/bugs/test_failover.py`.
 
 **Cost.** A write that commits just before a long outage of the database waits it out, or ends in doubt, where it used to be confirmed.
+
+**Second try.** The SQLite file was deleted under six writers nine times, and PostgreSQL failed over to a lagging standby under load sixteen times. No
+confirmed change was missing after RECOVER CATALOG, and no acceptance was needed.

@@ -17,3 +17,6 @@ connection, before any statement uses it (s39). After a start it waits for the d
 
 **Left.** Where the server hides its timeline, or claims a synchronous standby and fails over to another, such a coordinator can give an old answer until its next round.
 A change that it makes meanwhile is not confirmed (s41).
+
+**Second try.** Eleven failovers under load with two coordinators, eight of them to a standby that lagged, and one with a user who is no superuser and
+has a schema of their own. No answer lacked a confirmed row, and no recovery was refused.

@@ -13,3 +13,6 @@ No new catalog is made in a database that is neither UTF8 nor SQL_ASCII.
 **Tests.** `test_s43_…` in `tests/bugs/test_catalog.py`.
 
 **Cost.** A catalog that is already in another encoding still opens, with that fault, so that it can be backed up and restored into UTF8.
+
+**Second try.** A backup of a database with another program's table `migrations`, and a backup of and a restore into LATIN1, were refused. A catalog
+in its user's own schema was backed up.
