@@ -101,8 +101,8 @@ def test_a_function_that_would_pass_the_budget_fails_alone(tmp_path):
             "SELECT approx_percentile_cont(0.5, 100000000000000) WITHIN GROUP (ORDER BY v) "
             "FROM parts",
             f"SELECT length(replace({text}, 'x', {text})) FROM parts",
-            "SELECT max(array_position(l, a)) "
-            "FROM (SELECT array_agg(v) l FROM generate_series(1, 30000) g(v)) x, unnest(l) u(a)",
+            "SELECT length(string_agg(v::text, repeat('x', 100000))) "
+            "FROM generate_series(1, 30000) g(v)",
         ]:
             error = error_of(cluster, sql, pivot_chaos=1)
             assert error.sqlstate == "53200" and "was refused" in error.diag.message_detail, sql

@@ -20,3 +20,6 @@ with a condition or computed columns, still copy it for each item, but a batch a
 that another join follows is a join again.
 Its other statements, about 1,400 over 35 kinds of item, with recursion, volatile lists and views that hide rows, had no wrong row and
 showed no hidden one.
+
+**A test that it changed.** `test_a_function_that_would_pass_the_budget_fails_alone` had this bug among its three statements that the allocator
+must refuse. That one now answers, so a `string_agg` of 3 GB has its place.
