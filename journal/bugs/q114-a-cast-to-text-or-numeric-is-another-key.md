@@ -18,4 +18,4 @@ a value and a type found that. Two of them still differ: `timestamp(6)` is the v
 **Cost.** In a `SELECT` with grouping sets, a cast is typed once more, as its operand was.
 
 **Second try.** With some 1,300 pairs of a value and a cast, a tester found that `+price` passed for a copy, and a stored `varchar[]` for a `text[]`. Both are mended.
-A `name[]` and its own cast are still two keys: q132.
+A `name[]` and its own cast were still two keys: q132 mends that.

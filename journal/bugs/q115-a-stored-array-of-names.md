@@ -17,4 +17,4 @@ that was not written out.
 **Cost.** A new column of these types has the mark in the catalog. One that an earlier version made is a `text[]`, since nothing tells them apart.
 
 **Second try.** With 37 kinds of value, a tester found that `ARRAY[price, 1]::name[]` now printed `1.00`. A cast to `name` or `bpchar` counts as printing a number now.
-A table made of `coalesce(a_name, a_text)` still does not cut: q133.
+A table made of `coalesce(a_name, a_text)` still did not cut: q133 mends that.

@@ -15,4 +15,4 @@
 **Cost.** The mark of a new stored `varchar` also has its length.
 
 **Second try.** With the same statements as for q112 and 127 calls, a tester found two answers that the fix had made wrong: `v IN` a list of several constants compares as `varchar`, and beside a `name`
-a `varchar` is none. Both are mended, and a new stored `varchar[]` has the mark. `VALUES` beside a `char(n)`, and a bare parameter, are left: q133.
+a `varchar` is none. Both are mended, and a new stored `varchar[]` has the mark. `VALUES` beside a `char(n)`, and a bare parameter, were left to q133.

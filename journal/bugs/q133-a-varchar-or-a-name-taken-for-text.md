@@ -1,4 +1,4 @@
-# q133: a `varchar` or a `name` is taken for `text` after a few rare choices (open)
+# q133: a `varchar` or a `name` is taken for `text` after a few rare choices (open for a parameter)
 
 **How it shows.** `'a '` of a `varchar` is unequal to `'a'` of a `char(4)` if it comes out of `VALUES (v), (c)`, or out of `(SELECT $1)`. A column that
 `CREATE TABLE AS` makes of `coalesce(a_name, a_text)` does not cut later rows to 63 bytes.
@@ -8,6 +8,11 @@
 **Cause.** Both types are a mark on a field, which each construct must hand on. By reading: a union with a `char(n)` takes all marks off, a bound parameter
 has none, and `coalesce` keeps that of a `name` only if all of its operands have it.
 
-**Tried.** q115 and q120 hand the marks through the other constructs. These three were not tried.
+**Fix, of two of the three.** In a set operation or `VALUES` beside a `char(n)`, a `varchar` keeps its mark if the first typed input is one.
+A `coalesce` that starts with a `name` is one, and cuts the texts after it. Nobody but their fixer has tried to break these.
 
-**Test.** `test_q133_…` in `tests/bugs/test_statements.py`, expected to fail.
+**Tried.** A parameter of any type of text is bound as a quoted constant. A build that took a subquery of such a constant for a `varchar` mends
+`(SELECT $1)`, and breaks two cases that are right today: a parameter of `text`, and `(SELECT 'a ')`. So it was dropped. A parameter would have to
+carry its declared type beside Arrow's, from both `PREPARE` and the protocol. That was not tried.
+
+**Test.** `test_q133_…` in `tests/bugs/test_statements.py`. That of the parameter is expected to fail.

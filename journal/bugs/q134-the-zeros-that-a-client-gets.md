@@ -6,6 +6,10 @@
 
 **Cause.** A column of decimals has one scale. [q34](q34-zeros-in-text.md) makes it a plain `numeric` only in a statement that prints or stores a number.
 
-**Tried.** Nothing beyond q34. To do so in every statement would make `coalesce(price, 0)` several times slower.
+**Tried.** A build that does so in every statement. It gives the right zeros for the case above, and passes `test_statements.py` and `test_numerics.py`.
+But a sum of `CASE … THEN i::numeric(12, 2) ELSE 0 END`
+over 3 million rows took 1.8 s instead of 0.07 s (three runs each, in a lightly optimised build, which may overstate it). It changes the types in
+ordinary reports, and there was no time to run the suites of memory, faults and timing on it. So it was not kept, though it is a fix: it is
+`keeps_zeros = true` in `typing::resolve`. Doing so only for the values that reach the client was not tried.
 
 **Test.** `test_q134_…` in `tests/bugs/test_statements.py`, expected to fail.

@@ -707,22 +707,42 @@ def test_q117_one_sides_own_key_of_using_is_a_copy(agree):
         INSERT INTO q117 VALUES (1.125, 1.125); SELECT * FROM q117""")
 
 
-@known_issue("grouping sets miscount the keys beside a cast to timestamp(6) or name[]")
-@pytest.mark.parametrize("value, cast", [("ts", "timestamp(6)"), ("ARRAY[v::name]", "name[]")])
-def test_q132_a_cast_is_a_key_of_its_own_where_it_is_in_postgres(agree, value, cast):
-    agree(two_keys(value, cast))
+@pytest.mark.parametrize(
+    "value", ["ARRAY[v::name]", "ARRAY[v::text]", "ARRAY[repeat(v, 70)]", "ARRAY[v]"]
+)
+def test_q132_a_cast_to_names_is_a_key_of_its_own_unless_it_is_of_names(agree, value):
+    agree(two_keys(value, "name[]"))
 
 
-@known_issue("a varchar or a name is taken for text after a few rare choices")
+@known_issue("grouping sets miscount the keys beside a cast to timestamp(6)")
+def test_q132_a_cast_to_six_decimals_is_a_key_of_its_own(agree):
+    agree(two_keys("ts", "timestamp(6)"))
+
+
 @cases(
     values="SELECT x = c FROM codes, LATERAL (VALUES (v), (c)) z (x) ORDER BY c, x",
-    parameter="""PREPARE p (varchar) AS SELECT (SELECT $1) = c FROM codes ORDER BY c;
-        EXECUTE p ('a ')""",
-    name="""CREATE TABLE q133 AS SELECT coalesce(v::name, v::text) AS x FROM codes WHERE false;
+    union="""SELECT x || '|', x = c FROM codes,
+        (SELECT v FROM codes UNION ALL SELECT c FROM codes) z (x) ORDER BY c, 1""",
+    distinct="""SELECT x || '|', x = c FROM codes,
+        (SELECT v FROM codes UNION SELECT c FROM codes) z (x) ORDER BY c, 1""",
+    less="""SELECT x || '|', x = c FROM codes,
+        (SELECT v FROM codes EXCEPT SELECT c FROM codes) z (x) ORDER BY c, 1""",
+    text_first="""SELECT x || '|', x = c FROM codes, (SELECT v::text FROM codes
+        UNION ALL SELECT v FROM codes UNION ALL SELECT c FROM codes) z (x) ORDER BY c, 1""",
+    stored="""CREATE TABLE q133 AS SELECT coalesce(v::name, v::text) AS x FROM codes WHERE false;
         INSERT INTO q133 VALUES (repeat('a', 70)); SELECT length(x) FROM q133""",
+    cut="""SELECT length(coalesce(nullif(v, 'b')::name, repeat(v, 70))),
+        length(coalesce(repeat(v, 70), v::name)), coalesce(nullif(v, v)::name, c, 'z') || '|'
+        FROM codes ORDER BY c""",
 )
 def test_q133_a_varchar_and_a_name_keep_their_types(agree, sql):
     agree(sql)
+
+
+@known_issue("a varchar parameter that a subquery selects is taken for text")
+def test_q133_a_parameter_stays_a_varchar(agree):
+    agree("""PREPARE p (varchar) AS SELECT (SELECT $1) = c FROM codes ORDER BY c;
+        EXECUTE p ('a ')""")
 
 
 @known_issue("where scales meet, the client gets the same number with other trailing zeros")

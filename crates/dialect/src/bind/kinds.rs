@@ -250,6 +250,9 @@ impl Kinds<'_> {
             })
         };
         let is_alike = |it: &Expr| self.is(it, kind) || constant_in(it).is_some();
+        let is_text = |it: &Expr| it.get_type(self.row).is_ok_and(|own| own.is_string());
+        let first = operands.iter().find(|it| constant_in(it).is_none());
+        let starts_with_name = first.is_some_and(|it| self.is(it, Kind::Name));
         let takes_first = matches!(expr, Expr::Unnest(_))
             || matches!(name_of(&expr), "array_agg" | "array_item" | "array_part");
         Ok(match expr {
@@ -274,6 +277,14 @@ impl Kinds<'_> {
                 && operands.iter().all(is_alike) =>
             {
                 self.marked_if_suited(expr.map_children(read)?.data, kind)
+            }
+            // The texts after a `name` become names.
+            _ if name_of(&expr) == "coalesce"
+                && starts_with_name
+                && operands.iter().all(is_text) =>
+            {
+                let as_name = |text| Ok(Transformed::yes(Kind::Name.convert(text, false)));
+                mark(expr.map_children(as_name)?.data, Kind::Name.name())
             }
             _ if matches!(name_of(&expr), "make_array" | "array_agg") => {
                 self.marked_if_suited(expr, Kind::Array)

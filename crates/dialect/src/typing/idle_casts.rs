@@ -12,8 +12,8 @@ use itertools::Itertools;
 use super::final_field;
 use crate::algebra::{contains, named, project};
 use crate::functions::{
-    BYTES, FIT_DIGITS, Kind, NAMED_CAST, OF_KIND, PROVISIONAL, PROVISIONAL_NUMERIC, TEXT,
-    TO_CHARACTER, TO_NUMERIC, TO_VARYING, is_bytea, is_fraction, is_varying, item_type,
+    BYTES, FIT_DIGITS, ITEMS_OF_KIND, Kind, NAMED_CAST, OF_KIND, PROVISIONAL, PROVISIONAL_NUMERIC,
+    TEXT, TO_CHARACTER, TO_NUMERIC, TO_VARYING, is_bytea, is_fraction, is_varying, item_type,
     padded_width, plain_numeric, varying_length,
 };
 use crate::local_time::innermost;
@@ -54,6 +54,12 @@ fn operand_of(cast: &Expr) -> Option<&Expr> {
     match first {
         Expr::ScalarFunction(cut)
             if call.func == *OF_KIND && matches!(cut.name(), "__name" | "__byte") =>
+        {
+            cut.args.first()
+        }
+        _ if call.func == *OF_KIND
+            && let Some(Expr::ScalarFunction(cut)) = operand_of(first)
+            && cut.func == *ITEMS_OF_KIND =>
         {
             cut.args.first()
         }

@@ -23,7 +23,7 @@ use crate::algebra::{
     aggregate, columns, contains, join, map_inputs, named, narrow, number_rows, one_row, project,
     take, union,
 };
-use crate::functions::{TO_CHARACTER, is_number, padded_width};
+use crate::functions::{TO_CHARACTER, is_number, is_varying, padded_width};
 
 pub fn distinct(input: LogicalPlan) -> Result<LogicalPlan> {
     match columns(input.schema()) {
@@ -167,6 +167,8 @@ pub fn align_characters(mut inputs: Vec<&mut Arc<LogicalPlan>>) -> Result<()> {
         };
         let widths: Vec<_> = inputs.iter().filter(|it| !is_open(it)).map(|it| width(it)).collect();
         let is_padded = common_width(&widths, true).is_some();
+        let first = inputs.iter().find(|it| !is_open(it));
+        let is_varchar = first.is_some_and(|it| is_varying(it.schema().field(at)));
         let padded = inputs.iter().find(|it| width(it).is_some());
         let padded = padded.map(|it| it.schema().field(at).data_type().clone());
         for input in &mut inputs {
@@ -179,6 +181,7 @@ pub fn align_characters(mut inputs: Vec<&mut Arc<LogicalPlan>>) -> Result<()> {
             };
             let value = match is_padded {
                 true => as_padded(value, schema)?,
+                false if is_varchar && is_varying(schema.field(at)) => value,
                 false => without_padding(value, schema)?,
             };
             values[at] = named(value, &schema.qualified_field(at).into());
