@@ -138,15 +138,8 @@ fn keep_fraction(
     simplifier: &ExprSimplifier,
 ) -> Result<Transformed<Expr>> {
     use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
-    let Expr::BinaryExpr(pair) = &expr else { return Ok(Transformed::no(expr)) };
-    let tick_of = |operand: &Expr| match operand {
-        Expr::Cast(cast) if cast.expr.any_column_refs() => match cast.expr.get_type(schema) {
-            Ok(DataType::Timestamp(TimeUnit::Second, _)) => Some(1_000_000),
-            Ok(DataType::Timestamp(TimeUnit::Millisecond, _)) => Some(1_000),
-            _ => None,
-        },
-        _ => None,
-    };
+    let tick_of = |operand: &Expr| tick_of(operand, schema);
+    let Expr::BinaryExpr(pair) = &expr else { return hide_ticks(expr, schema, simplifier) };
     let (value, op, other, tick) = match (tick_of(&pair.left), tick_of(&pair.right), pair.op.swap())
     {
         (Some(tick), None, _) => (&pair.left, pair.op, &pair.right, tick),
@@ -172,6 +165,46 @@ fn keep_fraction(
         IsNotDistinctFrom => Transformed::yes(before.and(after).is_true()),
         IsDistinctFrom => Transformed::yes(before.and(after).is_not_true()),
         _ => Transformed::no(expr),
+    })
+}
+
+/// The microseconds of which a cast's values are multiples, since they were once that coarse.
+fn tick_of(value: &Expr, schema: &DFSchemaRef) -> Option<i64> {
+    let Expr::Cast(cast) = value else { return None };
+    let own = match cast.expr.get_type(schema) {
+        Ok(DataType::Timestamp(TimeUnit::Second, _)) => Some(1_000_000),
+        Ok(DataType::Timestamp(TimeUnit::Millisecond, _)) => Some(1_000),
+        _ => None,
+    };
+    own.filter(|_| cast.expr.any_column_refs()).max(tick_of(&cast.expr, schema))
+}
+
+/// As [`keep_fraction`], for a value that meets several constants. Its cast is hidden instead.
+fn hide_ticks(
+    expr: Expr,
+    schema: &DFSchemaRef,
+    simplifier: &ExprSimplifier,
+) -> Result<Transformed<Expr>> {
+    let (value, others) = match &expr {
+        Expr::InList(test) => (&*test.expr, test.list.iter().collect()),
+        Expr::Between(test) => (&*test.expr, vec![&*test.low, &*test.high]),
+        Expr::ScalarFunction(call) if call.name() == "array_has" && call.args.len() == 2 => {
+            (&call.args[1], vec![&call.args[0]])
+        }
+        _ => return Ok(Transformed::no(expr)),
+    };
+    let Some(tick) = tick_of(value, schema) else { return Ok(Transformed::no(expr)) };
+    let is_whole = |other: &Expr| {
+        matches!(simplifier.simplify(other.clone()),
+            Ok(Expr::Literal(ScalarValue::TimestampMicrosecond(Some(at), _), _))
+                if at % tick == 0 || is_infinite(at))
+    };
+    if others.into_iter().all(is_whole) {
+        return Ok(Transformed::no(expr));
+    }
+    expr.map_children(|part| match tick_of(&part, schema) {
+        Some(_) => Ok(Transformed::yes(NAMED_CAST.call(vec![part]))),
+        None => Ok(Transformed::no(part)),
     })
 }
 
