@@ -11,3 +11,5 @@
 **Tests.** `test_k71_…` in `tests/bugs/test_drivers.py`.
 
 **Cost.** None.
+
+**Second try.** A tester found that this fix ignored a header which changed while the connection was broken. A pass now also has the headers behind its settings.

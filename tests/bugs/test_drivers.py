@@ -360,17 +360,17 @@ public class Updates {
 """
 
 
-def run_updates(cluster, folder, source: str) -> str:
-    """Returns what the program has written to its standard error."""
+def run_updates(cluster, folder, source: str) -> subprocess.CompletedProcess:
     (folder / "Updates.java").write_text(source)
     driver = maven.jar("org.apache.arrow:flight-sql-jdbc-driver:18.3.0")
     java = ["java", "--add-opens=java.base/java.nio=ALL-UNNAMED", "-cp", driver]
     command = [*java, folder / "Updates.java", cluster.addresses["flight"]]
-    return subprocess.run(command, capture_output=True, text=True).stderr
+    return subprocess.run(command, capture_output=True, text=True)
 
 
 def test_k66_so_does_one_of_arrows_jdbc_driver(cluster, db, tmp_path):
-    print(run_updates(cluster, tmp_path, UPDATES))
+    ran = run_updates(cluster, tmp_path, UPDATES)
+    assert ran.returncode == 0, ran.stderr
     assert db.execute("SELECT a FROM t ORDER BY a").fetchall() == [(1,), (2,), (3,), (4,)]
 
 
@@ -505,6 +505,14 @@ def test_k71_a_new_session_does_not_revive_a_header_that_was_overridden(proxy):
         assert ask(connection, "SHOW timezone") == [("UTC",)]
 
 
+def test_k71_a_header_that_changes_between_two_sessions_counts(proxy):
+    with adbc.connect(f"grpc://{proxy.address}", autocommit=True) as connection:
+        for zone in ["Europe/Paris", "Asia/Tokyo"]:
+            connection.adbc_connection.set_options(**{HEADER + "timezone": zone})
+            assert ask(connection, "SHOW timezone") == [(zone,)]
+            proxy.cut()
+
+
 @pytest.mark.parametrize("end", ["commit", "rollback"])
 def test_k72_nothing_commits_by_itself_after_an_ending_has_failed(db, proxy, end):
     connection = adbc.connect(f"grpc://{proxy.address}")
@@ -553,8 +561,8 @@ def test_k69_so_does_one_that_comes_before_the_statement_is_read(db, proxy, erro
 
 
 def test_k73_a_driver_that_shows_no_pass_begins_no_transaction(cluster, db, tmp_path):
-    errors = run_updates(cluster, tmp_path, UPDATES.replace("INSERT INTO t VALUES (2)", "BEGIN"))
-    assert "0A000" in errors and in_t(db) == [1]
+    ran = run_updates(cluster, tmp_path, UPDATES.replace("INSERT INTO t VALUES (2)", "BEGIN"))
+    assert "0A000" in ran.stderr and in_t(db) == [1]
 
 
 @known_issue("Arrow's JDBC driver runs a batch of a statement without parameters only once")

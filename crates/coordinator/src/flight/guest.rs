@@ -80,7 +80,7 @@ impl Guest {
     ) -> Result<Self> {
         let engine = &server.engine;
         let _seat = engine.doors.seat(&identity)?;
-        let headers = Mutex::new(at_startup.iter().cloned().collect());
+        let headers = Mutex::new(at_startup.iter().chain(&carried.headers).cloned().collect());
         let mut session = Session::new(engine.clone(), identity.clone(), at_startup)?;
         let id = carried.transaction.as_ref().map_or_else(rand::random, |(id, _)| *id);
         let record = Record::new(carried.clone()).into();
@@ -131,7 +131,9 @@ impl Guest {
     /// The pass for the reply to a call that has just been served.
     pub async fn carried(self: &Arc<Self>, may_be_missed: bool) -> Result<Carried> {
         let mut record = self.record.lock().await;
-        let (now, catalog) = (self.left.lock().0.clone(), self.server.engine.catalog());
+        let (mut now, catalog) = (self.left.lock().0.clone(), self.server.engine.catalog());
+        let is_set = |name: &String| now.settings.iter().any(|it| it.0.eq_ignore_ascii_case(name));
+        now.headers = self.headers.lock().clone().into_iter().filter(|it| is_set(&it.0)).collect();
         let is_in_block = now.transaction.is_some();
         match record.update(now, may_be_missed, catalog, &self.identity.name).await {
             Err(error) if is_in_block => self.failing(Err(error)).await,

@@ -22,6 +22,8 @@ const MAX_SETTINGS_BYTES: usize = 2048;
 /// These go among the settings, under names that no variable has.
 const TRANSACTION: &str = "open transaction";
 const TOO_LONG: &str = "lost settings";
+/// Begins the name of a header.
+const HEADER: &str = "header ";
 const VERSION: &str = "pass version";
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,6 +53,8 @@ impl Default for Version {
 pub struct Carried {
     /// What was `SET`, and has committed.
     pub settings: Vec<(String, String)>,
+    /// The last value that each of those had in a header. A later one replaces the setting.
+    pub headers: Vec<(String, String)>,
     pub has_lost_settings: bool,
     /// The open block, with the id by which the client knows it.
     pub transaction: Option<(u64, Remains)>,
@@ -98,7 +102,7 @@ impl Carried {
         let transaction = session.remains().map(|remains| (id, remains));
         let has_lost_settings = session.has_yet_to_tell_of(&lost_settings());
         let (settings, version) = (session.changed_variables(), Version::default());
-        Self { settings, has_lost_settings, transaction, version }
+        Self { settings, headers: Vec::new(), has_lost_settings, transaction, version }
     }
 
     /// What the catalog has instead, if the client has missed that.
@@ -137,6 +141,7 @@ impl Carried {
 
     pub fn encode(&self) -> String {
         let mut pairs = self.settings.clone();
+        pairs.extend(self.headers.iter().map(|(name, it)| (format!("{HEADER}{name}"), it.clone())));
         let fits = serde_json::to_vec(&pairs).is_ok_and(|it| it.len() <= MAX_SETTINGS_BYTES);
         if !fits || self.has_lost_settings {
             pairs = vec![(TOO_LONG.into(), String::new())];
@@ -161,7 +166,10 @@ impl Carried {
                 TOO_LONG => carried.has_lost_settings = true,
                 TRANSACTION => carried.transaction = Some(serde_json::from_str(&value).ok()?),
                 VERSION => carried.version = serde_json::from_str(&value).ok()?,
-                _ => carried.settings.push((name, value)),
+                _ => match name.strip_prefix(HEADER) {
+                    Some(header) => carried.headers.push((header.into(), value)),
+                    None => carried.settings.push((name, value)),
+                },
             }
         }
         Some(carried)
