@@ -321,6 +321,7 @@ def test_c45_a_row_that_a_later_join_drops_raises_no_error_in_a_function(small):
     "sql",
     [
         "SELECT generate_series(1, 400000)",
+        "SELECT generate_series(0, 262000) ORDER BY generate_series(0, 262000) DESC LIMIT 2",
         "SELECT GENERATE_SERIES(3000000000, -3000000000, -10000) AS n LIMIT 3 OFFSET 599000",
         "SELECT generate_series(1, 1000000) ORDER BY generate_series DESC LIMIT 2",
         "SELECT sum(n), pg_typeof(min(n))::text FROM (SELECT generate_series(1, 3000000) n) q",

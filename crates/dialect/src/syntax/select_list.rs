@@ -16,7 +16,7 @@ use crate::names::{folded, of_item};
 use crate::parse::take;
 
 /// About the most that a row on the coordinator can list.
-const LONGEST_LISTED_SERIES: i64 = 250_000;
+const LONGEST_LISTED_SERIES: i64 = 262_000;
 
 pub fn respell(select: &mut Select) -> Result<()> {
     if select.flavor == SelectFlavor::FromFirstNoSelect {
