@@ -16,3 +16,8 @@ is still computed meanwhile. Its rows get the round's number, by which the limit
 1,500 rounds of one row took 3.8 s against 2.6, and 1.5 s against 1.2 under a limit, in single runs of a less optimised build on a busy machine.
 
 **Left.** For `string_agg`, `array_agg` and windows, or if it is read twice, a recursion over a table has no order, like any union of tables. [The docs](../../docs/dialect.md) say so.
+
+**Second try.** About 190 shapes of limits and readers were tried, and 733 recursions were exact and in order while workers were killed or paused 17
+times. With a subquery in the filter, a limit still skipped early rounds, in 27 runs of 80.
+
+**Still open:** [a33](a33-a-subquery-beside-a-recursion.md).

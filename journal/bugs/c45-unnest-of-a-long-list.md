@@ -23,3 +23,5 @@ showed no hidden one.
 
 **A test that it changed.** `test_a_function_that_would_pass_the_budget_fails_alone` had this bug among its three statements that the allocator
 must refuse. That one now answers, so a `string_agg` of 3 GB has its place.
+
+**Still open:** [c49](c49-a-subquery-that-unnests.md).

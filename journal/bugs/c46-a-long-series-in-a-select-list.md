@@ -14,3 +14,5 @@
 list, which must fit a row. [The documents](../../docs/memory.md#what-is-not-promised) now say so.
 
 **Second try.** A tester found that series of 250,000 to 262,000 steps, which had fitted a list, lost their order in a view and failed as a key. They are lists again.
+
+**Still open:** [c47](c47-other-long-series.md).

@@ -24,3 +24,8 @@ With a quarter of its dates and numerics drawn from these values, the fuzzer of 
 
 **Cost.** Casts between dates and timestamps run in a kernel of our own, and each plain `numeric` is checked for a last letter. Neither was timed.
 An earlier version refuses a stored infinite date with 0A000, reads that of a `timestamp(0)` or `(3)` as a time of 294247, and cannot compute with a stored NaN.
+
+**Second try.** About 5,500 queries beside PostgreSQL, of casts, joins, windows, parameters and scans over files with infinite bounds, in three zones,
+and 16 results over Flight SQL and as Parquet, found no wrong infinity or NaN and no regression. They found an older wrong answer: a `timestamp(0)` or
+`(3)` that a cast widens meets a constant that is cut to its unit, in `IN` and under two casts. An infinite timestamp in a join or a union with a
+column of nanoseconds is an explicit error, as any time past 2262 is.

@@ -14,3 +14,5 @@ their own rules or with PostgreSQL's default. A session's zone still cannot be o
 
 **Second try.** 49 pairs of documents held, and 17 of 18 POSIX zones at each half hour of a year. `EST5EDT,0/0,J365/25` has summer time all year, and differs
 at the turn of the year. There PostgreSQL disagrees with itself: it reads 00:30 as 05:30 UTC, and shows that instant as 01:30. We keep to four hours.
+
+**Still open:** [q137](q137-summer-time-all-year.md).

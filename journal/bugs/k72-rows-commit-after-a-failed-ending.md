@@ -11,3 +11,6 @@
 **Tests.** `test_k72_…` in `tests/bugs/test_drivers.py`.
 
 **Cost.** Protocol: a client that goes on without a transaction after such a failure must roll back first.
+
+**Second try.** In 94 random sessions of inserts, errors, cuts and endings, by the driver and in SQL, no row committed by itself and no commit was
+partial.

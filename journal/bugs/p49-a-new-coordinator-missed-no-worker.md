@@ -12,3 +12,6 @@ after 2 s, and not after the 15 s that a missed worker is waited for.
 **Test.** `test_p49_…` in `tests/bugs/test_catalog.py`.
 
 **Cost.** Just after a start, a write that does have too few workers fails later.
+
+**Second try.** With three copies and a restarted coordinator, a write waited for a worker that came 8 s later, and for one that came 5 s later with
+an empty disk. With one 19 s late it failed explicitly and left no row. A write of two copies waited 2 s.

@@ -14,3 +14,6 @@ A parameter of `log` with a base is a `numeric`.
 **Test.** `test_q125_…` in `tests/bugs/test_numerics.py`.
 
 **Cost.** None.
+
+**Second try.** About 230 forms of `CASE`, products and `array_append` with quoted constants found no regression, and no difference in value but the
+documented scale. `CASE WHEN … THEN '2 days' ELSE span END * 2` and `array_append('{1,2}', 3)` are still refused.

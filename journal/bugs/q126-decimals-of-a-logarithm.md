@@ -11,3 +11,5 @@
 **Test.** `test_q126_…` in `tests/bugs/test_numerics.py`.
 
 **Cost.** None.
+
+**Second try.** 1,500 logarithms and powers, drawn near the places where the scale changes, had PostgreSQL's digits.

@@ -21,3 +21,5 @@ all of it, and `string_agg` would need several times the memory, so they do not.
 **Second try.** Correlated and volatile conditions, nested limits and windows over series held. Two more costs showed. A window without an order
 sorts a series even under a `LIMIT`, so three rows of 300 million took over 8 s instead of 1.4 s. And `array_agg` of a volatile value over 100,000
 keys of 1.3 kB is 53200 on 192 MiB, as that of any other value is. It had come in no order.
+
+**Still open:** [c48](c48-aggregates-of-a-sorted-subquery.md).

@@ -10,3 +10,5 @@ subquery. As a column of a derived table the same value was grouped rightly.
 **Fix.** It does now.
 
 **Test.** `test_q128_…` in `tests/bugs/test_statements.py`.
+
+**Second try.** 156 groupings, rollups, windows and `DISTINCT`s of computed `char(n)` values had PostgreSQL's groups.

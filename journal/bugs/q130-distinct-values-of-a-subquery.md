@@ -13,3 +13,6 @@ subquery became a second join, so the key was no longer the argument.
 **Test.** `test_q130_…` in `tests/bugs/test_numerics.py`.
 
 **Cost.** Those lists are now sorted.
+
+**Second try.** 105 distinct lists of subqueries and draws, with filters, orders and rollups, had PostgreSQL's values and order, but for which of 1.5
+and 1.500 is kept.

@@ -11,3 +11,7 @@
 **Test.** `test_q131_…` in `tests/bugs/test_budgets.py`.
 
 **Cost.** None.
+
+**Second try.** Ten spellings of table functions were tried. One in double quotes, `"generate_series"` of bigints, is still not found.
+
+**Still open:** [q138](q138-four-rare-forms.md).

@@ -1,0 +1,11 @@
+# c50: each coordinator counts a user's `max_spool` by itself (open)
+
+**How it shows.** A user whose open queries fill `max_spool` is refused another at that coordinator, and gets it at a second.
+
+**Found by** the fixer of [c28](c28-limits-for-each-coordinator.md), as what that fix leaves.
+
+**Cause.** The coordinators' news has a user's other counts, and not this one.
+
+**Tried.** Nothing. It was left since the limit guards one coordinator's disk, which it does.
+
+**Test.** `test_c50_…` in `tests/bugs/test_remainders.py`, which is expected to fail.

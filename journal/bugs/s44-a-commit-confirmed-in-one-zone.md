@@ -1,0 +1,15 @@
+# s44: a change made while only one zone answers is lost with that zone and the catalog (open)
+
+**How it shows.** Five workers in two zones. Those of one are paused, and a view is replaced. That is confirmed once they are taken for silent. The
+other zone is then lost with the coordinator and the catalog, before the first is back. `RECOVER CATALOG` succeeds, and the view is the earlier one.
+
+**Found by** a tester of the operator's tools. It is what the fix of [s38](s38-all-archives-of-a-commit-in-one-zone.md) left of that tester's first
+script.
+
+**Cause.** A commit waits for archives in two zones only if two serve. Otherwise it is confirmed in one, as a file's copies then share a zone.
+
+**Tried.** The fix of s38 was the attempt. It mends zones that are slow, and not those that are silent. No recovery can bring back a change of which
+every copy is gone, so the only fix left is to refuse the change. That would stop all changes in a cluster of two zones whenever one is out. It was
+decided against, and not built.
+
+**Test.** `test_s44_…` in `tests/bugs/test_remainders.py`, which is expected to fail.

@@ -1,0 +1,15 @@
+# s46: a coordinator that sleeps through a restore in place mixes two catalogs (open)
+
+**How it shows.** One of two coordinators is paused with its connections open. The catalog's tables get their earlier rows back, inside the same
+database, and the other coordinator accepts that and goes on. When the sleeper wakes it still has a table and a row that were given up, and lacks a
+new table. In s39 the same state also sent an `INSERT` into the wrong table and deleted confirmed files. That was not looked for here.
+
+**Found by** the fixer of [s39](s39-a-coordinator-slept-through-a-failover.md), as what that fix leaves.
+
+**Cause.** A process looks for a loss when the server's run is new to it, or a counter is lower than it has seen. Here the run is the same, and the
+counters have caught up.
+
+**Tried.** The fix of s39 was the attempt, and covers every loss that restarts the server or makes the database again. Nothing more was tried. Stop
+all coordinators before a restore.
+
+**Test.** `test_s46_…` in `tests/bugs/test_remainders.py`, which is expected to fail.

@@ -1,0 +1,263 @@
+"""Open bugs: what fixes have left, and what was found beside them too late to be mended."""
+
+import concurrent.futures
+import contextlib
+import shutil
+import sqlite3
+import subprocess
+import time
+
+import psycopg
+import pytest
+
+from harness import paths
+from harness.cluster import wait_until
+from harness.postgres import Postgres
+from tests.bugs import known_issue, test_failover, test_operators
+from tests.bugs.test_catalog import snapshot
+from tests.bugs.test_failover import ask, await_service
+from tests.bugs.test_recovery import RECOVER, back_up, next_query_id, replace_catalog, started
+from tests.bugs.test_sql import agree, cases, ours, outcome, referee, servers
+from tests.bugs.test_storage import run
+from tests.bugs.test_upgrade import as_user, earlier
+
+__all__ = ["agree", "ours", "referee", "servers"]
+
+
+@pytest.fixture
+def small(tmp_path):
+    with test_operators.started(tmp_path, "192MiB") as cluster, cluster.connect() as connection:
+        yield connection
+
+
+@known_issue(
+    "a change made while only one zone answers is lost with that zone and the catalog", strict=False
+)
+def test_s44_a_change_that_one_zone_has_confirmed_outlives_it_and_the_catalog(tmp_path):
+    """A refusal would do too, and on a loaded machine one can hide the bug."""
+    placed = "SELECT count(*) FROM system.workers WHERE state = 'active' AND zone IS NOT NULL"
+    with started(tmp_path, workers=5) as cluster:
+        for worker, zone in zip(cluster.workers, "aaabb", strict=True):
+            worker.command += ["--zone", zone]
+            cluster.restart(worker)
+        wait_until(lambda: run(cluster, placed) == [(5,)], "the zones")
+        near, far = cluster.workers[:3], cluster.workers[3:]
+        backup = back_up(cluster)
+        run(cluster, "CREATE VIEW v AS SELECT 0")
+        for worker in far:
+            worker.pause()
+        is_confirmed = (
+            ask(cluster, cluster.coordinator, "CREATE OR REPLACE VIEW v AS SELECT 1") == []
+        )
+        replace_catalog(cluster, backup)
+        for node in [cluster.coordinator, *near]:
+            shutil.rmtree(node.dir)
+        cluster.start()
+        run(cluster, RECOVER)
+        assert run(cluster, "SELECT * FROM v") == [(int(is_confirmed),)]
+
+
+@known_issue(
+    "after a failover that it cannot see, a coordinator can give an old answer", strict=False
+)
+def test_s45_a_server_that_hides_its_timeline_gives_no_old_answer(tmp_path):
+    """The statements race the coordinator's next round."""
+    with contextlib.closing(Postgres()) as postgres:
+        with psycopg.connect(postgres.url) as database:
+            database.execute("ALTER FUNCTION pg_walfile_name RENAME TO hidden")
+        options = {"coordinators": 2, "catalog": "sqlite", "flags": ["--catalog", postgres.url]}
+        with (
+            started(tmp_path, **options) as cluster,
+            concurrent.futures.ThreadPoolExecutor() as pool,
+        ):
+            writer, other = cluster.coordinators
+            run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+            assert ask(cluster, other, "SELECT n FROM t") == [(1,)]
+            postgres.lag()
+            other.pause()
+            run(cluster, "INSERT INTO t VALUES (2)")
+            writer.kill()
+            postgres.fail_over()
+            answers = [pool.submit(ask, cluster, other, "SELECT n FROM t") for _ in range(4)]
+            other.resume()
+            assert [(1,)] not in [it.result() for it in answers]
+
+
+@known_issue(
+    "a coordinator that sleeps through a restore in place mixes two catalogs", strict=False
+)
+def test_s46_a_coordinator_that_sleeps_through_a_restore_in_place_keeps_nothing_of_it(tmp_path):
+    """The sleeper's connections stay open. One that it loses meanwhile could hide the bug."""
+
+    def look(at) -> list:
+        return [ask(cluster, at, f"SELECT n FROM {it} ORDER BY n") for it in ["t", "lost", "kept"]]
+
+    with (
+        test_failover.started(tmp_path) as (cluster, postgres),
+        psycopg.connect(postgres.url, autocommit=True) as database,
+    ):
+        awake, asleep = cluster.coordinators
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        listed = "SELECT tablename FROM pg_tables WHERE schemaname = 'public'"
+        tables = [name for (name,) in database.execute(listed)]
+        database.execute("CREATE SCHEMA old; SET session_replication_role = replica")
+        database.execute(";".join(f"CREATE TABLE old.{it} AS TABLE {it}" for it in tables))
+        run(cluster, "CREATE TABLE lost AS SELECT 111 AS n; INSERT INTO t VALUES (2)")
+        assert look(asleep) == look(awake)
+        asleep.pause()
+        awake.kill()
+        database.execute(
+            ";".join(f"DELETE FROM {it}; INSERT INTO {it} TABLE old.{it}" for it in tables)
+        )
+        cluster.restart(awake)
+        wait_until(lambda: ask(cluster, awake, "SELECT * FROM t") == "55000", "a refusal")
+        run(cluster, "ALTER SYSTEM ACCEPT CATALOG")
+        run(cluster, "CREATE TABLE kept AS SELECT 222 AS n")
+        for n in range(3, 7):
+            run(cluster, f"INSERT INTO t VALUES ({n})")
+        asleep.resume()
+        await_service(cluster, asleep)
+        assert look(asleep) == look(awake)
+
+
+@known_issue("an upgrade breaks a view that has a * and a column that is now named otherwise")
+def test_s47_an_earlier_view_with_a_star_keeps_its_columns(tmp_path):
+    """It is put into the catalog as that version kept it, had it called the column `n`."""
+    sql = "SELECT * FROM (SELECT n AS Übergabe FROM (SELECT * FROM t) a WHERE n = 1) b"
+    with earlier(tmp_path, "sqlite") as cluster:
+        with contextlib.closing(sqlite3.connect(cluster.catalog)) as catalog, catalog:
+            catalog.execute(
+                "INSERT INTO views SELECT 'star', owner, ?, ?, schema FROM views WHERE name = 'v'",
+                [sql, f'SELECT "n" FROM ({sql}) AS __view'],
+            )
+        cluster.start()
+        assert as_user(cluster, "root", "SELECT n FROM star") == [(1,)]
+
+
+@known_issue("some ways to name a catalog's server make a file with the password in its name")
+@pytest.mark.parametrize(
+    "server",
+    [
+        "connect_timeout=5 host=127.0.0.1 port=1 password=hunter2",
+        "Host=127.0.0.1;Port=1;Password=hunter2",
+        "ada:hunter2@127.0.0.1:1",
+    ],
+)
+def test_s48_no_rarer_way_to_name_a_server_is_taken_for_a_file(tmp_path, server):
+    with started(tmp_path, workers=1) as cluster:
+        backup = back_up(cluster)
+    (here := tmp_path / "here").mkdir()
+    command = [paths.PROGRAM, "restore", "--catalog", server, "--from", backup]
+    subprocess.run(command, cwd=here, capture_output=True, timeout=60)
+    assert not list(here.iterdir())
+
+
+@known_issue("a catalog's file that is put back by hand gives out query ids again", strict=False)
+def test_p50_a_file_that_is_put_back_by_hand_gives_out_no_id_again(tmp_path):
+    """The bug does not show if anything is committed after the copy."""
+    with started(tmp_path, catalog="sqlite") as cluster:
+        snapshot(cluster, old := tmp_path / "old.db")
+        given = []
+        for name in "first", "second":
+            cluster.stop()
+            cluster.set_catalog_aside(name)
+            shutil.copy(old, cluster.catalog)
+            cluster.start()
+            given.append(next_query_id(cluster))
+        assert given[0] < given[1]
+
+
+@known_issue("with a subquery, a LIMIT of a recursive query can skip early rounds", strict=False)
+def test_a33_a_limit_beside_a_subquery_takes_the_first_rounds(ours):
+    sql = """WITH RECURSIVE r(n) AS (SELECT id FROM a33 WHERE id = 1 UNION ALL SELECT n + 1 FROM r)
+        SELECT n FROM r WHERE n >= (SELECT min(id) FROM a33) LIMIT 10"""
+    ours.execute("CREATE TABLE a33 AS SELECT g::int AS id FROM generate_series(1, 3000) g")
+    for _ in range(40):
+        assert outcome(ours, sql) == [(n,) for n in range(1, 11)]
+
+
+@known_issue("a correlated subquery reads an outer -0 as 0")
+def test_q136_a_correlated_subquery_keeps_the_sign_of_a_zero(agree):
+    agree("""SELECT id, (SELECT atan2(x, -u.id) > 0 FROM u ORDER BY u.id LIMIT 1)
+        FROM (SELECT id, 0::float8 * (id - 2) AS x FROM t) v ORDER BY id""")
+
+
+@known_issue("a POSIX zone with summer time all year differs from PostgreSQL's at New Year")
+def test_q137_summer_time_all_year_is_as_in_postgresql_at_new_year(agree):
+    agree("""SELECT (ts AT TIME ZONE 'EST5EDT,0/0,J365/25')::text,
+        (ts AT TIME ZONE 'UTC' AT TIME ZONE 'EST5EDT,0/0,J365/25' AT TIME ZONE 'UTC')::text
+        FROM generate_series(timestamptz '2024-12-31 18:00Z', '2025-01-01 12:00Z', '30 min') ts
+        ORDER BY ts""")
+
+
+@known_issue("four rare forms of valid SQL are refused, one of them with an internal error")
+@cases(
+    rollup="SELECT (id + 1) * 2, count(*) FROM u GROUP BY ROLLUP ((id + 1) * 2) ORDER BY 1",
+    quoted='SELECT * FROM "generate_series"(1, 3::bigint) ORDER BY 1',
+    views="""SELECT id::text FROM t
+        UNION ALL SELECT viewname FROM pg_views WHERE schemaname = 'public' ORDER BY 1""",
+    times="""CREATE TABLE q138 (t timestamp, z timestamptz, s timestamp(0));
+        INSERT INTO q138 VALUES ('2020-01-01', '2020-01-02', '2020-01-03');
+        SET TIME ZONE 'America/New_York';
+        SELECT min((ARRAY[(ARRAY[t, z])[2], s::timestamptz(0)])[2]::timestamptz),
+        max(t::timestamptz) FROM q138""",
+)
+def test_q138_a_rare_form_is_answered(agree, sql):
+    agree(sql)
+
+
+@known_issue(
+    "a long series fails with 53200 if it is computed, numbered, of times or beside a column"
+)
+@cases(
+    computed="generate_series(1, (SELECT max(n) * 1000000 FROM generate_series(1, 3) n))",
+    numbered="generate_series(1, 3000000) WITH ORDINALITY",
+    times="generate_series(timestamp '2020-01-01 0:0:1', '2020-02-04 17:20', interval '1 second')",
+    beside="(SELECT generate_series(1, 3000000), 1) q",
+)
+def test_c47_any_long_series_is_made_in_batches(small, sql):
+    assert outcome(small, f"SELECT count(*) FROM {sql}") == [(3_000_000,)]
+
+
+@known_issue("mode and array_agg over a large sorted subquery can fail with 53200", strict=False)
+@cases(
+    mode="mode() WITHIN GROUP (ORDER BY i % 997)",
+    drawn="cardinality(array_agg(i + (random() * 0)::int))",
+)
+def test_c48_an_aggregate_over_a_subquery_with_wide_keys_fits(small, sql):
+    rows = "SELECT i FROM generate_series(1, 100000) i ORDER BY repeat(md5(i::text), 40)"
+    assert outcome(small, f"SELECT {sql} > 0 FROM ({rows}) z") == [(True,)]
+
+
+@known_issue("a subquery that unnests an outer array takes the square of its length", strict=False)
+def test_c49_a_subquery_unnests_a_long_array_about_as_quickly_as_a_join(small):
+    def seconds(sql: str) -> float:
+        began = time.monotonic()
+        assert outcome(small, sql) == [(200_010_000,)]
+        return time.monotonic() - began
+
+    rows = "(SELECT array_agg(i) AS a FROM generate_series(1, 20000) i) l"
+    joined = seconds(f"SELECT sum(u) FROM {rows}, unnest(a) u")
+    assert seconds(f"SELECT (SELECT sum(u) FROM unnest(a) u) FROM {rows}") < 10 * joined
+
+
+@known_issue("each coordinator counts a user's max_spool by itself")
+def test_c50_max_spool_is_that_of_the_cluster(tmp_path):
+    """It also bounds the constants of open queries. Two of these fit, as at one coordinator."""
+    endless = (
+        "SELECT max(md5(v || repeat('x', 3000000))) FROM generate_series(1, 1000000000000) g(v)"
+    )
+    known = "SELECT 1 FROM pg_stat_activity WHERE application_name = %s"
+    with started(tmp_path, coordinators=2) as cluster, contextlib.ExitStack() as stack:
+        run(cluster, "ALTER USER ALL SET pivotwell.max_spool = '7MB'")
+        here, there = (
+            stack.enter_context(cluster.connect(it, user="bob")) for it in cluster.coordinators
+        )
+        for name in "one", "two":
+            here.execute(f"DECLARE {name} CURSOR WITH HOLD FOR {endless}")
+        # Once the second piece of news has come, a whole round has known of both.
+        for name in "one", "two":
+            here.execute(f"SET application_name = {name}")
+            wait_until(lambda name=name: there.execute(known, [name]).fetchall(), "the news")
+        for connection in here, there:
+            assert outcome(connection, f"DECLARE three CURSOR WITH HOLD FOR {endless}") == "53400"
