@@ -101,7 +101,7 @@ def test_a_function_that_would_pass_the_budget_fails_alone(tmp_path):
             "SELECT approx_percentile_cont(0.5, 100000000000000) WITHIN GROUP (ORDER BY v) "
             "FROM parts",
             f"SELECT length(replace({text}, 'x', {text})) FROM parts",
-            "SELECT length(string_agg(v::text, repeat('x', 100000))) "
+            "SELECT length(string_agg(v::text, repeat('x', 1000000))) "
             "FROM generate_series(1, 30000) g(v)",
         ]:
             error = error_of(cluster, sql, pivot_chaos=1)
