@@ -574,3 +574,93 @@ def test_k74_each_entry_of_a_batch_without_parameters_runs(cluster, db, tmp_path
     single = 'connection.prepareStatement("INSERT INTO t VALUES (4)").executeUpdate();'
     run_updates(cluster, tmp_path, UPDATES.replace(single, batch))
     assert in_t(db) == [1, 2, 3, 4, 4]
+
+
+HALVES = """
+import java.sql.*;
+public class Halves {
+    public static void main(String[] arguments) throws Exception {
+        try {
+            Connection connection = DriverManager.getConnection(arguments[0]);
+            connection.%s;
+            connection.createStatement().executeUpdate("INSERT INTO t VALUES (2)");
+            System.out.println("halfway");
+            System.in.read();
+            connection.createStatement().executeUpdate("INSERT INTO t VALUES (3)");
+            connection.createStatement().executeUpdate("COMMIT");
+        } finally {
+            System.exit(0);
+        }
+    }
+}
+"""
+BEGINS = {
+    "alone": 'createStatement().execute("BEGIN")',
+    "prepared": 'prepareStatement("BEGIN").execute()',
+    "with an insert": 'createStatement().executeUpdate("BEGIN; INSERT INTO t VALUES (0)")',
+}
+
+
+@pytest.mark.parametrize("login", ["", "&user=ada&password=x"], ids=["nameless", "named"])
+@pytest.mark.parametrize("begin", BEGINS)
+def test_k73_no_kind_of_begin_lets_half_a_transaction_commit(db, proxy, tmp_path, begin, login):
+    (tmp_path / "Halves.java").write_text(HALVES % BEGINS[begin])
+    driver = maven.jar("org.apache.arrow:flight-sql-jdbc-driver:18.3.0")
+    url = f"jdbc:arrow-flight-sql://{proxy.address}/?useEncryption=false{login}"
+    java = ["java", "--add-opens=java.base/java.nio=ALL-UNNAMED", "-cp", driver]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([*java, tmp_path / "Halves.java", url], **pipes) as program:
+        if program.stdout.readline():
+            proxy.cut()
+            time.sleep(0.5)
+    assert in_t(db) in ([1], [1, 2, 3], [0, 1, 2, 3])
+
+
+ZONES = """
+import java.sql.*;
+public class Zones {
+    public static void main(String[] arguments) throws Exception {
+        try {
+            Connection connection = DriverManager.getConnection(arguments[0]);
+            connection.%s;
+            for (int turn = 0; turn < 2; turn++) {
+                ResultSet zone = connection.createStatement().executeQuery("SHOW timezone");
+                while (zone.next()) System.out.println(zone.getString(1));
+                System.in.read();
+            }
+        } finally {
+            System.exit(0);
+        }
+    }
+}
+"""
+SETS = {
+    "update": """createStatement().execute("SET timezone = 'Asia/Tokyo'")""",
+    "prepared": """prepareStatement("SET timezone = 'Asia/Tokyo'").execute()""",
+    "set_config": """createStatement()
+        .executeQuery("SELECT set_config('timezone', 'Asia/Tokyo', false)").next()""",
+}
+
+
+@pytest.mark.parametrize("how", SETS)
+def test_k67_a_zone_that_jdbc_has_set_outlives_its_session(proxy, tmp_path, how):
+    (tmp_path / "Zones.java").write_text(ZONES % SETS[how])
+    driver = maven.jar("org.apache.arrow:flight-sql-jdbc-driver:18.3.0")
+    url = f"jdbc:arrow-flight-sql://{proxy.address}/?useEncryption=false&user=ada&password=x"
+    java = ["java", "--add-opens=java.base/java.nio=ALL-UNNAMED", "-cp", driver]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen([*java, tmp_path / "Zones.java", url], **pipes) as program:
+        assert program.stdout.readline() == "Asia/Tokyo\n"
+        proxy.cut()
+        time.sleep(0.5)
+        assert program.communicate()[0] == "Asia/Tokyo\n"
+
+
+@pytest.mark.parametrize("is_cut", [False, True], ids=["uncut", "cut"])
+def test_k71_a_first_header_between_two_sessions_replaces_a_set(proxy, is_cut):
+    with adbc.connect(f"grpc://{proxy.address}", autocommit=True) as connection:
+        ask(connection, "SET timezone = 'America/Lima'")
+        if is_cut:
+            proxy.cut()
+        connection.adbc_connection.set_options(**{HEADER + "timezone": "Asia/Tokyo"})
+        assert ask(connection, "SHOW timezone") == [("Asia/Tokyo",)]

@@ -80,7 +80,9 @@ impl Guest {
     ) -> Result<Self> {
         let engine = &server.engine;
         let _seat = engine.doors.seat(&identity)?;
-        let headers = Mutex::new(at_startup.iter().chain(&carried.headers).cloned().collect());
+        // A setting hides the header that this session begins with, unless that is a new one.
+        let obeyed = at_startup.iter().filter(|(name, _)| !carried.has_setting(name));
+        let headers = Mutex::new(obeyed.chain(&carried.headers).cloned().collect());
         let mut session = Session::new(engine.clone(), identity.clone(), at_startup)?;
         let id = carried.transaction.as_ref().map_or_else(rand::random, |(id, _)| *id);
         let record = Record::new(carried.clone()).into();
@@ -132,8 +134,8 @@ impl Guest {
     pub async fn carried(self: &Arc<Self>, may_be_missed: bool) -> Result<Carried> {
         let mut record = self.record.lock().await;
         let (mut now, catalog) = (self.left.lock().0.clone(), self.server.engine.catalog());
-        let is_set = |name: &String| now.settings.iter().any(|it| it.0.eq_ignore_ascii_case(name));
-        now.headers = self.headers.lock().clone().into_iter().filter(|it| is_set(&it.0)).collect();
+        let headers = self.headers.lock().clone();
+        now.headers = headers.into_iter().filter(|(name, _)| now.has_setting(name)).collect();
         let is_in_block = now.transaction.is_some();
         match record.update(now, may_be_missed, catalog, &self.identity.name).await {
             Err(error) if is_in_block => self.failing(Err(error)).await,
@@ -192,13 +194,12 @@ impl Guest {
     /// For a client that shows no pass. It could lose its session unawares, and go on without it.
     pub async fn check_stateless(self: &Arc<Self>, sql: &str) -> Result<()> {
         let statements = self.turn().await.parse_with_marks(sql).await?;
-        if statements.is_empty() || !statements.iter().all(Statement::only_changes_session) {
+        if !Statement::are_for_later_calls(&statements) {
             return Ok(());
         }
-        Err(Error::unsupported("BEGIN or SET as an update of a client that shows no pass")
-            .with_hint(
-                "Connect with a user name, since drivers then return the authorization header.",
-            ))
+        Err(Error::unsupported("BEGIN or SET from a driver that shows no pass").with_hint(
+            "Connect with a user name, since drivers then return the authorization header.",
+        ))
     }
 
     /// Runs `work` as a new statement. A caller that goes away cancels it, and it still ends in

@@ -4,8 +4,8 @@
 //! fails its first statement and says what was lost.
 //!
 //! A driver takes the pass of a stream only at the stream's end. For a `DoGet` or a `DoPut` that
-//! may be long after later calls, or never, so they replace no pass. What a `DoPut` changes is
-//! [recorded](Record) in the catalog instead, where the next session looks for something newer. So
+//! may be long after later calls, or never, so they replace no pass. What a `DoPut` or a prepared
+//! statement changes is [recorded](Record) in the catalog instead, where the next session looks for something newer. So
 //! is the first change in a driver's transaction, whose commit thus rests on no order of replies.
 
 use base64::Engine as _;
@@ -111,6 +111,10 @@ impl Carried {
         let recorded = blocking(move || catalog.recorded_pass(&user, session)).await?;
         let recorded = recorded.and_then(|it| Self::decode(&it));
         Ok(recorded.filter(|it| it.version.number() > self.version.number()).unwrap_or(self))
+    }
+
+    pub fn has_setting(&self, name: &str) -> bool {
+        self.settings.iter().any(|(own, _)| own.eq_ignore_ascii_case(name))
     }
 
     /// Whether neither has a setting or a change that the other would lose.

@@ -1,6 +1,7 @@
 //! The calls of Flight, for a client that has logged in.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -34,6 +35,8 @@ pub struct Service {
     pub peer: Peer,
     /// Whether the call has shown one.
     pub has_pass: bool,
+    /// Set if it runs a prepared statement. Not every driver takes the pass of the reply.
+    pub is_prepared: Arc<AtomicBool>,
     /// The address that the client called.
     pub reached_as: String,
     pub server: Server,
@@ -70,6 +73,12 @@ impl Service {
             let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(descriptor.cmd.clone()));
             return complete(schema_bytes(batch.schema_ref())?, vec![endpoint]);
         };
+        if let Command::CommandPreparedStatementQuery(_) = command {
+            self.is_prepared.store(true, Relaxed);
+            if !self.has_pass {
+                self.guest.failing(self.guest.check_stateless(&prepared.sql).await).await?;
+            }
+        }
         let values = self.guest.failing(prepared.only_run().await).await?;
         match self.guest.run(prepared.sql, values).await? {
             (Outcome::Rows(answer), interrupt) => {

@@ -6,6 +6,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow_flight::flight_service_server::FlightServiceServer;
 use base64::Engine as _;
@@ -73,7 +74,9 @@ impl Visit {
         }
         let reached_as = request.uri().authority().map(ToString::to_string).unwrap_or_default();
         let has_pass = matches!(Credentials::read(request.headers()), Ok(Credentials::Pass { .. }));
+        let is_prepared = Arc::new(AtomicBool::new(false));
         let service = Service {
+            is_prepared: is_prepared.clone(),
             has_pass,
             peer: self.peer,
             reached_as,
@@ -97,7 +100,7 @@ impl Visit {
         if is_get && has_pass {
             return Ok(response);
         }
-        let carried = match guest.carried(is_put).await {
+        let carried = match guest.carried(is_put || is_prepared.load(Relaxed)).await {
             Ok(carried) => carried,
             Err(error) => return Ok(status(error).into_http()),
         };

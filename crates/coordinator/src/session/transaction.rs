@@ -166,9 +166,15 @@ impl Command {
 }
 
 impl Statement {
-    /// Whether its whole effect is on the later statements of its session.
-    pub fn only_changes_session(&self) -> bool {
-        matches!(self.command, Command::Set { .. } | Command::Transaction(Control::Begin(_)))
+    /// Whether a text leaves a block open, or does nothing but set variables.
+    pub fn are_for_later_calls(text: &[Self]) -> bool {
+        let is_open = text.iter().rev().find_map(|it| match it.command {
+            Command::Transaction(Control::Begin(_)) => Some(true),
+            Command::Transaction(Control::End { chain, .. }) => Some(chain),
+            _ => None,
+        });
+        let sets = |it: &Self| matches!(it.command, Command::Set { .. });
+        is_open == Some(true) || !text.is_empty() && text.iter().all(sets)
     }
 
     pub fn is_commit(&self) -> bool {
