@@ -22,3 +22,5 @@ Now the sizes are added up, and each is the larger of the file's and of its rows
 
 **Seen on the way.** The search for an order takes a column that only a join's condition reads to be 8 bytes wide. So it can build on a wide table
 with true statistics too.
+
+**Another try,** by a tester. A union of 20 small tables, a dictionary of two long values, a column that is mostly NULL and one that compresses well, each under six lies, all moved 5.8 MB and no wide row.

@@ -25,3 +25,5 @@ showed no hidden one.
 must refuse. That one now answers, so a `string_agg` of 3 GB has its place.
 
 **Still open:** [c49](c49-a-subquery-that-unnests.md).
+
+**Another try,** by a tester. About 300 statements, seven kinds of item that can fail under joins, subqueries, views, set operations, windows and recursions, showed no wrong row and no error that the program before the fix lacks. As before it, a dropped row still raises its error under `LIMIT 0`, and under a `HAVING` that compares the key with a subquery.

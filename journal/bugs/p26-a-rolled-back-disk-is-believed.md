@@ -34,3 +34,5 @@ Both are mended above.
 
 **Third try**, at the home. A coordinator noted it only once, so a failover that it had lived through was held against the catalog at its next start, and workers
 with scratch disks needed `ACCEPT CATALOG`. It is now compared once a second.
+
+**Another try,** by a tester. A standby that lagged took over under one and under two running coordinators. Its home was never noted, and it was still refused after all nodes had been emptied (three runs).

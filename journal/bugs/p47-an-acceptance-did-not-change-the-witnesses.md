@@ -14,3 +14,5 @@ A coordinator reads the catalog again before it counts witnesses, and opens a ne
 **Tests.** `test_p47_…` in `tests/bugs/test_recovery.py`. **Cost.** None.
 
 **Second try.** It holds across restarts, and a worker that comes back is a witness again. But `RECOVER CATALOG` marked every disk as changed, and so waited again for those that had been given up, and failed. It now leaves them as they are.
+
+**Another try,** by a tester. Disks that an acceptance had given up came back, and alone saw a commit. A recovery without them was refused, from a backup of before the acceptance and from one of after it, and with them it brought back every commit.

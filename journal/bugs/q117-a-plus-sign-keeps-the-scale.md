@@ -21,3 +21,5 @@ PostgreSQL keeps the scale. That stores every digit that it is given.
 
 **Second try.** A tester found that `t.price` was now taken for the shared column of `USING (price)`, and lost its scale. Where the two sides
 state different modifiers, the shared column is now one of its own.
+
+**Another try,** by a tester. About 650 statements over `USING` of times and numbers of unlike precisions, with grouping and `CREATE TABLE AS`, held but for grouping sets: the shared column of a `timestamp` and a `timestamp(0)` is now another key than the left column, and is the same in PostgreSQL. That is q139.

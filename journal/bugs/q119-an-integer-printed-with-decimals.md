@@ -16,3 +16,5 @@ where a set operation has the types of its first input, so the cast seemed to be
 
 **Second try.** `UNION ALL`, `EXCEPT` and `INTERSECT` of 81 pairs of numbers held. The shared column of an inner `USING` of an integer and a `numeric(10, 2)`
 was still printed as 2.00. It is now taken from the side that PostgreSQL takes it from.
+
+**Another try,** by a tester. About 800 statements over `USING` of 72 pairs of number types held, but for a declared `numeric(38, 20)`, which is taken for a plain one. On the right of another declared scale it now gives the shared column its 20 decimals, which was right before. That is q139.

@@ -15,3 +15,5 @@ declared `timestamp(6)` and its cast to that type became two keys. So it was dro
 Such a mark was not tried.
 
 **Test.** `test_q132_…` in `tests/bugs/test_statements.py`. That of `timestamp(6)` is expected to fail.
+
+**Second try,** by a tester. Casts of `name[]` and `varchar[]` in grouping sets, `ROLLUP` and `CUBE` held. The shared column of `USING` and its side's column are still miscounted as keys where a `time(p)` meets another precision, or a plain `numeric` a declared one.

@@ -16,3 +16,5 @@ A `coalesce` that starts with a `name` is one, and cuts the texts after it. Nobo
 carry its declared type beside Arrow's, from both `PREPARE` and the protocol. That was not tried.
 
 **Test.** `test_q133_…` in `tests/bugs/test_statements.py`. That of the parameter is expected to fail.
+
+**Second try,** by a tester. About 1,600 statements over pairs of texts. Still wrong: a `varchar` after a `NULL` or a quoted constant in a set operation or `VALUES` is taken for text, `coalesce` of a name does not cut if it also has a constant, and a padded constant that comes first in `INTERSECT` or `EXCEPT` does not match a `char(n)`. Newly wrong: a set operation of a `varchar` and a `name` can be taken for a `varchar`. That is q139.

@@ -11,3 +11,5 @@
 **Test.** `test_q135_…` in `tests/bugs/test_coarse_times.py`.
 
 **Cost.** Such a list skips no row group.
+
+**Second try,** by a tester. About 2,300 statements, 23 forms of a coarse timestamp under casts against lists, ranges, arrays, rows, `CASE` and subqueries, agreed with PostgreSQL wherever it answers.

@@ -261,3 +261,35 @@ def test_c50_max_spool_is_that_of_the_cluster(tmp_path):
             wait_until(lambda name=name: there.execute(known, [name]).fetchall(), "the news")
         for connection in here, there:
             assert outcome(connection, f"DECLARE three CURSOR WITH HOLD FOR {endless}") == "53400"
+
+
+RARE_TYPES = """
+    CREATE TABLE cents (k numeric(10, 2)); INSERT INTO cents VALUES (2.5);
+    CREATE TABLE wide (k numeric(38, 20)); INSERT INTO wide VALUES (2.5);
+    CREATE TABLE fine (at timestamp); INSERT INTO fine VALUES ('2020-01-01');
+    CREATE TABLE coarse (at timestamp(0)); INSERT INTO coarse VALUES ('2020-01-01');
+    CREATE TABLE words (v varchar(9), c char(4), n name);
+    INSERT INTO words VALUES ('a ', 'a', NULL)"""
+SINCE_THE_FIXES = {
+    "SELECT k::text FROM cents JOIN wide USING (k)": ["2.50"],
+    "SELECT k::float8 FROM cents JOIN wide USING (k) GROUP BY cents.k": [2.5],
+    """SELECT at = fine.at FROM fine JOIN coarse USING (at)
+        GROUP BY GROUPING SETS ((at), (fine.at))""": [True, True],
+    """SELECT k = 'a'::char(4)
+        FROM (SELECT v AS k FROM words UNION ALL SELECT 'b'::name) z""": [False, False],
+}
+OLDER = {
+    "SELECT count(*) FROM (SELECT 'a ' INTERSECT SELECT c FROM words) z": [1],
+    "SELECT count(*) FROM (SELECT 'a   ' EXCEPT SELECT c FROM words) z": [0],
+    """SELECT count(*) FROM (SELECT NULL AS k UNION ALL SELECT v FROM words) z
+        WHERE k = 'a'::char(4)""": [1],
+    "SELECT length(coalesce(n, repeat('x', 70), 'none')) FROM words": [63],
+}
+RARE_CASES = SINCE_THE_FIXES | OLDER
+
+
+@known_issue("USING, set operations and coalesce of a few rare types differ from PostgreSQL's")
+@pytest.mark.parametrize("sql", RARE_CASES, ids=range(len(RARE_CASES)))
+def test_q139_rare_types_meet_as_in_postgresql(small, sql):
+    small.execute(RARE_TYPES)
+    assert [value for (value,) in small.execute(sql)] == RARE_CASES[sql]
