@@ -11,15 +11,17 @@ import psycopg
 import pytest
 
 from harness import paths
-from harness.cluster import wait_until
+from harness.cluster import Cluster, wait_until
 from harness.postgres import Postgres
 from tests.bugs import known_issue, test_failover, test_operators
 from tests.bugs.test_catalog import snapshot
 from tests.bugs.test_failover import ask, await_service
+from tests.bugs.test_promises import stage
 from tests.bugs.test_recovery import RECOVER, back_up, next_query_id, replace_catalog, started
 from tests.bugs.test_sql import agree, cases, ours, outcome, referee, servers
 from tests.bugs.test_storage import run
 from tests.bugs.test_upgrade import as_user, earlier
+from tests.checker import network
 
 __all__ = ["agree", "ours", "referee", "servers"]
 
@@ -293,3 +295,42 @@ RARE_CASES = SINCE_THE_FIXES | OLDER
 def test_q139_rare_types_meet_as_in_postgresql(small, sql):
     small.execute(RARE_TYPES)
     assert [value for (value,) in small.execute(sql)] == RARE_CASES[sql]
+
+
+@pytest.mark.long
+@known_issue(
+    "a 70 s pause of the only coordinator fails a streaming query whose rows can vary", strict=False
+)
+def test_p51_random_rows_outlive_a_long_pause_of_the_only_coordinator(tmp_path):
+    """The answer is far more than a coordinator fetches ahead, and the pause outlasts a ping."""
+    sql = "SELECT random() AS r, repeat('x', 2000) FROM generate_series(1, 600000)"
+    sql = f"SELECT r, repeat(r::text, 100) FROM ({sql}) drawn ORDER BY r"
+    with Cluster(tmp_path, workers=2, slots=1) as cluster, cluster.connect() as connection:
+        connection.execute(f"BEGIN; DECLARE c CURSOR FOR {sql}")
+        assert connection.execute("FETCH 1 FROM c").rowcount == 1
+        cluster.coordinator.pause()
+        time.sleep(77)
+        cluster.coordinator.resume()
+        assert connection.execute("MOVE ALL IN c").statusmessage == "MOVE 599999"
+
+
+@pytest.mark.long
+@known_issue(
+    "a COMMIT that is cut off from all workers for long can say that it lost a file", strict=False
+)
+def test_p52_a_commit_that_is_cut_off_from_all_workers_has_lost_no_file(tmp_path):
+    """The workers are back during its second wait. To fail for the lack of them would do too."""
+    with (
+        stage(tmp_path, workers=2, coordinators=2, catalog="postgres") as it,
+        contextlib.closing(it.cluster.connect(it.owner)) as connection,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        connection.execute("CREATE TABLE t (n BIGINT)")
+        connection.execute("BEGIN; INSERT INTO t VALUES (1)")
+        links = [(worker, it.owner) for worker in it.cluster.workers]
+        with network.cut(links + [link[::-1] for link in links]):
+            committing = pool.submit(connection.execute, "COMMIT")
+            time.sleep(73)
+        error = committing.exception()
+        assert error is None or error.sqlstate == "53000", error
+        assert it.run("SELECT n FROM t") == ([] if error else [(1,)])
