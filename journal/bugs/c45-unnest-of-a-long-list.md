@@ -23,6 +23,9 @@ showed no hidden one.
 
 **A test that it changed.** `test_a_function_that_would_pass_the_budget_fails_alone` had this bug among its three statements that the allocator
 must refuse. That one now answers, so a `string_agg` of 3 GB has its place.
+Someone who did not write that change reviewed it. The old statement had to go, since 30000 is its right answer, and the assertions are the same. But the new
+one was less strict: the pool refused it before the allocator had to. Its separator now has 1,000,000 bytes and not 100,000, which makes 30 GB. The allocator
+refuses that, so the test is as strict as it was.
 
 **Still open:** [c49](c49-a-subquery-that-unnests.md).
 
