@@ -134,6 +134,9 @@ class Relay:
         self.armed, self.holds, self.released = (threading.Event() for _ in range(3))
         #: The next transaction that sends these bytes gets no answer to its commit.
         self.doomed: bytes | None = None
+        #: The answer to the next statement that sends these bytes waits until it is released.
+        self.delayed: bytes | None = None
+        self._late: socket.socket | None = None
         threading.Thread(target=self._accept, daemon=True).start()
 
     def _accept(self) -> None:
@@ -153,6 +156,11 @@ class Relay:
                     source.shutdown(socket.SHUT_RDWR)
                 if b"advisory_xact_lock" in data and self.armed.is_set():
                     self.armed.clear()
+                    self.holds.set()
+                    self.released.wait(30)
+                if self.delayed and self.delayed in data and source.getpeername()[1] != self._port:
+                    self.delayed, self._late = None, target
+                if source is self._late:
                     self.holds.set()
                     self.released.wait(30)
                 target.sendall(data)

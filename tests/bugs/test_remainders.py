@@ -16,7 +16,7 @@ from harness.postgres import Postgres
 from tests.bugs import known_issue, test_failover, test_operators
 from tests.bugs.test_catalog import snapshot
 from tests.bugs.test_failover import ask, await_service
-from tests.bugs.test_promises import stage
+from tests.bugs.test_promises import Relay, stage
 from tests.bugs.test_recovery import RECOVER, back_up, next_query_id, replace_catalog, started
 from tests.bugs.test_sql import agree, cases, ours, outcome, referee, servers
 from tests.bugs.test_storage import run
@@ -334,3 +334,27 @@ def test_p52_a_commit_that_is_cut_off_from_all_workers_has_lost_no_file(tmp_path
         error = committing.exception()
         assert error is None or error.sqlstate == "53000", error
         assert it.run("SELECT n FROM t") == ([] if error else [(1,)])
+
+
+@pytest.mark.long
+@known_issue(
+    "a late answer of the catalog's database can make a coordinator restart itself", strict=False
+)
+def test_p53_a_late_answer_of_the_database_is_not_taken_for_lost_commits(tmp_path):
+    """The server drops the transaction that waits for it, and a rival draws the same number."""
+    with contextlib.closing(Postgres()) as database:
+        relay = Relay(database.url)
+        with (
+            stage(tmp_path, coordinators=2, catalog="", flags=["--catalog", relay.url]) as it,
+            contextlib.closing(it.cluster.connect(it.owner)) as bystander,
+            concurrent.futures.ThreadPoolExecutor() as pool,
+        ):
+            # The parameters that advance the counter `tables` by 1.
+            relay.delayed = b"tables" + (8).to_bytes(4) + (1).to_bytes(8)
+            creating = pool.submit(it.run, "CREATE TABLE late (n BIGINT)", it.owner)
+            assert relay.holds.wait(30)
+            assert it.run("CREATE TABLE rival (n BIGINT)", it.witness) == []
+            assert outcome(bystander, "SELECT count(*) FROM rival") == [(0,)]
+            relay.released.set()
+            assert creating.result() == []
+            assert outcome(bystander, "SELECT count(*) FROM late") == [(0,)]
