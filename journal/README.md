@@ -91,4 +91,4 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | Question | Outcome |
 |---|---|
 | [How is a ratio timed on a machine that drifts?](timing.md) | A query's variants run in turns, with a cluster for each lie. |
-| [What did the correctness fixes cost?](cost-of-the-fixes.md) | Up to 1.6 ms for a small statement, perhaps a tenth of TPC-H's time, and new formats. |
+| [What did the correctness fixes cost?](cost-of-the-fixes.md) | Up to 5.7 ms for a small statement, perhaps a tenth of TPC-H's time, and new formats. |

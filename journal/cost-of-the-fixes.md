@@ -1,7 +1,62 @@
 # What did the correctness fixes cost?
 
-Hundreds of bugs were fixed after `2a11e0a`, with no work on speed. By `21e843f4`, TPC-H and the freight joins had become
-5 to 9% slower. An insert of one row takes 3.2 ms more, a query through a view 1.7 ms, and a lookup 0.8 ms. Regret is as before.
+Hundreds of bugs were fixed after `2a11e0a`, with no work on speed. By `fdbcb376`, TPC-H and the freight joins were 4 to 8%
+slower, which is within the noise. An insert of one row takes 5.7 ms more, a query through a view 2.9 ms, and a lookup 1.2 ms.
+Median regret is about 0.03 higher, and the worst is still above 1.5 now and then with `file_statistics = off`.
+
+## All the fixes up to `fdbcb376`
+
+That commit is "Keep a series that fits a row as a list (c46)". The machine and the first two commands are those under
+[Time](#time), with three runs each in turn. Each run ended with this one. No run failed, and every answer equalled DuckDB's.
+
+    scripts/bench freight --scale 3 --slots 1 --memory 2GiB --parts regret --lies too_small too_large --repeats 1
+
+Times are medians in milliseconds, with their ranges. A ratio is bold where the two ranges do not overlap.
+
+| Part | `2a11e0a` | `fdbcb376` | New over old |
+|---|---|---|---|
+| TPC-H, all 22 | 2,142 (2,052 to 2,314) | 2,307 (2,105 to 2,354) | 1.08 |
+| TPC-H 1 | 97 (93 to 97) | 93 (90 to 96) | 0.96 |
+| TPC-H 2 | 57 (55 to 57) | 62 (60 to 64) | **1.10** |
+| TPC-H 17 | 74 (73 to 85) | 86 (76 to 90) | 1.17 |
+| TPC-H 20 | 86 (85 to 98) | 91 (90 to 102) | 1.05 |
+| The 30 freight joins, true statistics | 2,125 (1,966 to 2,149) | 2,223 (2,077 to 2,481) | 1.05 |
+| The same, `inverted` statistics | 2,058 (1,951 to 2,113) | 2,140 (2,071 to 2,205) | 1.04 |
+| A join that spills 422 MiB | 2,363 (2,230 to 2,438) | 2,321 (2,282 to 2,331) | 0.98 |
+| 200 inserts of one row | 1,995 (1,967 to 2,618) | 3,142 (3,014 to 3,345) | **1.57** |
+| 200 lookups | 1,759 (1,255 to 1,848) | 1,996 (1,882 to 2,045) | **1.13** |
+| 200 queries of no table | 287 (196 to 395) | 388 (332 to 442) | 1.35 |
+| 200 queries through a view | 1,343 (1,022 to 1,633) | 1,916 (1,675 to 1,963) | **1.43** |
+| A `RANGE` window with an offset | 650 (542 to 684) | 322 (286 to 324) | **0.50** |
+| `COPY lineitem TO` Parquet | 972 (900 to 980) | 978 (912 to 1,003) | 1.01 |
+
+| Regret of the freight joins, in each of the three runs | `2a11e0a` | `fdbcb376` |
+|---|---|---|
+| Median, with file statistics | 1.03, 1.02, 1.04 | 1.05, 1.04, 1.05 |
+| Worst, with file statistics | 1.34, 1.33, 1.27 | 1.37, 1.40, 1.36 |
+| Median, with `file_statistics = off` | 1.04, 1.02, 1.03 | 1.06, 1.06, 1.07 |
+| Worst, with `file_statistics = off` | 1.68, 1.35, 1.53 | 1.31, 1.36, 1.64 |
+
+The old program's two ratios above 1.5 are `13_wide_rows` under `too_small` (a25). **The new one's 1.64** is
+`03_correlation_across_a_join` under `too_large`. Each regret is of single timings, and this one was not looked into.
+
+No difference was traced to a fix. Later commits were not timed. Nor was what is under [Not timed](#not-timed), zones (s38),
+loads of many files (f41, f42), `unnest` (c45) or windows over nested texts (c44).
+
+### Formats, protocols and availability after `1f7532c7`
+
+These are the main changes. Each bug's file in [`bugs/`](bugs/) has its whole cost.
+
+| Where | What changed |
+|---|---|
+| The catalog | The migrations `passes` (k67) and `server-runs` (s39), a counter `home` (p26), and marks on some new columns (q115, q120). After a restore, ids of queries have 14 digits (p45). Each coordinator reads the home and the open epochs once a second (p26, p44). |
+| Between nodes | A projection can hold a number, and a recursion has one more field (a32), as have the coordinators' news (c28) and a file (g27). There is a new aggregate (a23). An older coordinator's journal may replay to other decisions (a25, a26). |
+| Stored files | They may hold infinite dates and timestamps, which earlier versions refuse or misread (k62). |
+| Flight SQL | A pass has a version, and its session makes a synced write at each `SET` and at each begin, first change and end of a transaction (k67). An open `BEGIN` without a pass is refused (k73). After a failed ending a client must roll back (k72). |
+| Commits | With zones they take two round trips to another zone, and wait up to some 40 s if all others hang (s38). In an outage of the database one waits up to 45 s, then ends in doubt (s41). |
+| Failovers and restores | With several coordinators, an asynchronous failover ends every connection (s42). The first start after a restore waits for the workers, and may need `ACCEPT CATALOG` (p48). |
+| Queries | A running query can be queued again (c39), and a displaced attempt's work is lost (c38). Some sort once more (q127, x26), and a recursion runs at most a round ahead of its reader (a32). |
+| Loads and catalogs | Outside UTC, Parquet files that disagree about a column's zone may be refused (f41). A catalog's other address needs its own `--allow-path` (g26). |
 
 ## All the fixes up to `21e843f4`
 
@@ -40,7 +95,7 @@ Times are medians in milliseconds, with their ranges. A ratio is bold where the 
 The last row is always `13_wide_rows` under `too_small`, which was **above 1.5 in two runs of three with either program**.
 With true statistics it takes about 75 ms, which counts as 100. No other query was above 1.31.
 
-No difference was traced to a fix. The fixes after `21e843f4` were not timed. Nor were large loads of stored tables (c33),
+No difference was traced to a fix. Not timed were large loads of stored tables (c33),
 medians and `DISTINCT` in partial aggregates (c27), cyclic joins (a19), plain `numeric` in external files (q87, q101) or
 TLS handshakes (m8). The sections below are earlier measurements, of parts of the same fixes.
 
