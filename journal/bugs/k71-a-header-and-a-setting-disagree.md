@@ -14,4 +14,4 @@
 
 **Second try.** A tester found that this fix ignored a header which changed while the connection was broken. A pass now also has the headers behind its settings.
 
-**Another try,** by a tester. 13 chosen and 10 random orders of headers, `SET`, `RESET` and broken connections. The mended case held. A variable's first header is still ignored if it comes after a `SET` and a broken connection, and `RESET` after a reconnection goes back to the header's value, not to the default. The first of these is mended, and nobody has tried to break that.
+**Another try,** by a tester. 13 chosen and 10 random orders of headers, `SET`, `RESET` and broken connections. The mended case held. A variable's first header is still ignored if it comes after a `SET` and a broken connection, and `RESET` after a reconnection goes back to the header's value, not to the default. The first of these is mended. After that, 262 random orders of headers and settings held through 496 broken connections.

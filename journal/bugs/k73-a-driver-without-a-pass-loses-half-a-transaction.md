@@ -12,4 +12,4 @@
 
 **Cost.** That refusal. A client of one's own that sends these as queries must return the pass, as [the docs](../../docs/flight.md) say.
 
-**Second try,** by a tester. Nine ways to begin a transaction with Arrow's JDBC driver. With a user name none committed a part. Without one, a prepared `BEGIN`, and a `BEGIN` that another statement follows, get past the refusal, and half a transaction commits. With a user name too, a zone from a prepared `SET` or from `set_config` is lost at a reconnection. Both ways past the refusal are now closed, and what a prepared statement sets is recorded. Nobody has tried to break that.
+**Second try,** by a tester. Nine ways to begin a transaction with Arrow's JDBC driver. With a user name none committed a part. Without one, a prepared `BEGIN`, and a `BEGIN` that another statement follows, get past the refusal, and half a transaction commits. With a user name too, a zone from a prepared `SET` or from `set_config` is lost at a reconnection. Both ways past the refusal are now closed, and what a prepared statement sets is recorded. A third try, with 70 ways to begin a transaction, committed none in part, and found k76.

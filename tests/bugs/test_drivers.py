@@ -664,3 +664,16 @@ def test_k71_a_first_header_between_two_sessions_replaces_a_set(proxy, is_cut):
             proxy.cut()
         connection.adbc_connection.set_options(**{HEADER + "timezone": "Asia/Tokyo"})
         assert ask(connection, "SHOW timezone") == [("Asia/Tokyo",)]
+
+
+@known_issue("without a user name, Arrow's JDBC driver can lose a setting at a reconnection")
+def test_k76_a_zone_of_a_driver_without_a_pass_is_refused_or_kept(proxy, tmp_path):
+    (tmp_path / "Zones.java").write_text(ZONES % SETS["set_config"])
+    driver = maven.jar("org.apache.arrow:flight-sql-jdbc-driver:18.3.0")
+    url = f"jdbc:arrow-flight-sql://{proxy.address}/?useEncryption=false"
+    java = ["java", "--add-opens=java.base/java.nio=ALL-UNNAMED", "-cp", driver]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen([*java, tmp_path / "Zones.java", url], **pipes) as program:
+        if program.stdout.readline():
+            proxy.cut()
+        assert program.communicate()[0] in ("", "Asia/Tokyo\n")
