@@ -141,15 +141,18 @@ def test_p33_rows_that_no_client_has_do_not_keep_a_statement_from_starting_over(
     file = tmp_path / "out.csv"
     counted = "SELECT 1 FROM system.queries WHERE state = 'running'"
     counted += " AND rows_streamed > 0 AND bytes_shuffled > 0"
-    write(tmp_path / "lake/small/0.parquet", n=[1, 2])
+    # A worker keeps the bytes of a small file that it has read, and would pass the gate.
+    for turn in range(2):
+        write(tmp_path / f"lake/small{turn}/0.parquet", n=[1, 2])
     with stage(tmp_path, workers=1) as it:
-        it.run(
-            f"CREATE EXTERNAL TABLE small STORED AS PARQUET LOCATION '{it.gate.location}/small/'"
-        )
-        assert it.run("SELECT sum(n) FROM small") == [(3,)]
-        for sql in f"COPY ({DRAWN}) TO '{file}'", f"EXPLAIN ANALYZE {DRAWN}":
+        for turn, sql in enumerate([f"COPY ({DRAWN}) TO '{file}'", f"EXPLAIN ANALYZE {DRAWN}"]):
+            location = f"'{it.gate.location}/small{turn}/'"
+            create = f"CREATE OR REPLACE EXTERNAL TABLE small STORED AS PARQUET LOCATION {location}"
+            assert it.run(create) == []
+            it.gate.has_held.value = 0
             running = it.hold(f"SET pivotwell.sampling = off; {sql}")
-            wait_until(lambda: it.run(counted), "the first counts")
+            wait_until(lambda: it.gate.has_held.value and it.run(counted), "the first counts")
+            assert not running.done()
             it.cluster.restart(it.cluster.workers[0])
             it.release()
             assert isinstance(running.result(), list), running.result()
