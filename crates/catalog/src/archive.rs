@@ -10,8 +10,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pivotwell_keeper::{Epoch, Epochs, LEAP};
 use pivotwell_protocol::{ArchiveMark, ArchiveSpan, EpochId, Error, Result, SqlState};
+use pivotwell_replication::{Epoch, Epochs, LEAP};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 

@@ -18,8 +18,8 @@ pub(crate) mod log;
 mod pool;
 pub(crate) mod postgres;
 mod runs;
-mod scribe;
 pub(crate) mod sqlite;
+mod sqlite_writer;
 mod tls;
 mod value;
 
@@ -34,7 +34,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use crate::manifests::REVISION;
-pub use scribe::{SCRIBE_COMMAND, serve_as_scribe};
+pub use sqlite_writer::{SQLITE_WRITER_COMMAND, serve_as_sqlite_writer};
 pub use value::{FromValue, Row, ToValue, Value};
 
 /// How long a caller waits for its turn, for a connection, or for a server to come back.

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use chrono::{DateTime, Utc};
 use derive_more::{Display, FromStr};
 use pivotwell_protocol::{
-    Adaptation, Error, Identity, JoinId, Owner, PlanVersion, QueryId, Result, Rows, Size, Tenure,
+    Adaptation, Error, Identity, JoinId, Owner, PlanVersion, QueryId, Result, Rows, Size, Term,
     Totals,
 };
 use serde::{Deserialize, Serialize};
@@ -142,15 +142,15 @@ impl Catalog {
         application: &str,
         user: impl Into<Owner>,
         sql: &str,
-    ) -> Result<Tenure> {
-        let tenure = Tenure::first(self.next_query_id()?);
+    ) -> Result<Term> {
+        let term = Term::first(self.next_query_id()?);
         let (application, user, sql) = (application.into(), user.into(), sql.into());
         let (owner, member) = self.member();
         let begin = QueryChange::Begin { owner, coordinator: member.name, application, user, sql };
-        self.record_now(tenure, begin).map(|()| tenure).inspect_err(|error| {
+        self.record_now(term, begin).map(|()| term).inspect_err(|error| {
             // The row may yet be written.
             let end = QueryChange::End { totals: Totals::default(), error: Some(error.clone()) };
-            self.record(tenure, end, drop);
+            self.record(term, end, drop);
         })
     }
 
@@ -173,26 +173,26 @@ impl Catalog {
     }
 
     /// Makes the change after all earlier ones, and then calls `done` on another thread. That may be
-    /// much later, if the database is away. A tenure that is over gets [`Error::taken_over`].
+    /// much later, if the database is away. A term that is over gets [`Error::taken_over`].
     pub fn record(
         &self,
-        tenure: Tenure,
+        term: Term,
         change: QueryChange,
         done: impl FnOnce(Result<()>) + Send + 'static,
     ) {
-        self.0.recorder.record(tenure, change, done);
+        self.0.recorder.record(term, change, done);
     }
 
     /// The end without an error that was last [recorded](Self::record) has taken too long, and the
     /// client has been given `error`. So the history gets that too.
-    pub fn deny_end(&self, tenure: Tenure, error: Error) {
-        self.0.recorder.deny_end(tenure, error);
+    pub fn deny_end(&self, term: Term, error: Error) {
+        self.0.recorder.deny_end(term, error);
     }
 
     /// Like [`Self::record`], but waits a few seconds for the outcome.
-    pub fn record_now(&self, tenure: Tenure, change: QueryChange) -> Result<()> {
+    pub fn record_now(&self, term: Term, change: QueryChange) -> Result<()> {
         let (done, outcome) = std::sync::mpsc::channel();
-        self.record(tenure, change, move |outcome| drop(done.send(outcome)));
+        self.record(term, change, move |outcome| drop(done.send(outcome)));
         patiently(TIME_TO_RECORD, |time| outcome.recv_timeout(time).ok())
             .ok_or_else(|| self.away())?
     }

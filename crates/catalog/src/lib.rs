@@ -46,7 +46,7 @@ pub use contents::{Contents, Written, conflict, is_conflict, keys_conflict};
 pub use counts::{Count, Health};
 pub use database::PATIENCE;
 pub use database::address::has_password;
-pub use database::{SCRIBE_COMMAND, patiently, serve_as_scribe};
+pub use database::{SQLITE_WRITER_COMMAND, patiently, serve_as_sqlite_writer};
 pub use history::{
     AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedPicture, Shown,
 };
@@ -107,7 +107,7 @@ impl Catalog {
     }
 
     /// Says that other coordinators use the database too. This program must have the subcommand
-    /// [`SCRIBE_COMMAND`].
+    /// [`SQLITE_WRITER_COMMAND`].
     pub fn share(&self) {
         self.0.is_shared.store(true, Relaxed);
         self.0.database.share();

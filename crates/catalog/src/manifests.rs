@@ -204,7 +204,7 @@ fn catch_up(db: &Transaction, old: &Manifests) -> Result<Manifests> {
         let holder = Arc::new(Holder { disk, name: row.get(1)?, address: row.get(2)?, zone: None });
         // It is 0 after an upgrade.
         let changed: u64 = row.get(4)?;
-        let is_given_up = changed > 0 && pivotwell_keeper::has_leapt(changed, revision);
+        let is_given_up = changed > 0 && pivotwell_replication::has_leapt(changed, revision);
         Ok((disk, KnownDisk { holder, retiring: row.get(3)?, is_given_up }))
     })?;
     let backups = db.map("SELECT earliest, latest FROM backups", &[], |row| {

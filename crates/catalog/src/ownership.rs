@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
-use pivotwell_protocol::{Error, QueryId, Result, SqlState, Tenure};
+use pivotwell_protocol::{Error, QueryId, Result, SqlState, Term};
 
 use crate::{Catalog, Durability, Row, values};
 
@@ -44,13 +44,13 @@ pub struct Coordinator {
 
 #[derive(Clone, Debug)]
 pub struct Unfinished {
-    pub tenure: Tenure,
+    pub term: Term,
     pub owner: u64,
     pub user: String,
     pub submitted_at: DateTime<Utc>,
     pub queued: bool,
     /// It has a journal, and so can be taken over.
-    pub lasting: bool,
+    pub recoverable: bool,
     pub cancel_requested: bool,
 }
 
@@ -65,7 +65,7 @@ impl Roll {
     /// Whether any query has been taken over, or waits to be.
     pub fn has_query_in_transit(&self) -> bool {
         let alive = |id| self.coordinators.iter().any(|it| it.id == id && it.is_alive());
-        self.queries.iter().any(|it| it.lasting && (it.tenure.epoch > 0 || !alive(it.owner)))
+        self.queries.iter().any(|it| it.recoverable && (it.term.epoch > 0 || !alive(it.owner)))
     }
 }
 
@@ -152,9 +152,9 @@ impl Catalog {
         })
     }
 
-    /// Ends the tenure `from`, and begins the next one here. Returns it with all parts of the
-    /// journal, or `None` if that tenure is over already or the query has no whole journal.
-    pub fn take_over(&self, from: Tenure) -> Result<Option<(Tenure, Vec<bytes::Bytes>)>> {
+    /// Ends the term `from`, and begins the next one here. Returns it with all parts of the
+    /// journal, or `None` if that term is over already or the query has no whole journal.
+    pub fn take_over(&self, from: Term) -> Result<Option<(Term, Vec<bytes::Bytes>)>> {
         let (id, member) = self.member();
         self.database().write_rows(Durability::Soon, |db| {
             db.execute(crate::recorder::FAIL_OVER, &values![from.query])?;
@@ -162,14 +162,14 @@ impl Catalog {
                 "UPDATE queries SET epoch = epoch + 1, owner = $1, coordinator = $2
                  WHERE query_id = $3 AND epoch = $4 AND epoch < $5 AND finished_at IS NULL
                      AND (SELECT max(part) + 1 = count(*) FROM journals WHERE query_id = $3)",
-                &values![id, member.name, from.query, from.epoch, Tenure::LAST_EPOCH],
+                &values![id, member.name, from.query, from.epoch, Term::LAST_EPOCH],
             )?;
             if taken == 0 {
                 return Ok(None);
             }
             let sql = "SELECT entries FROM journals WHERE query_id = $1 ORDER BY part";
             let parts = db.map(sql, &values![from.query], |row| row.get(0))?;
-            Ok(Some((Tenure { epoch: from.epoch + 1, ..from }, parts)))
+            Ok(Some((Term { epoch: from.epoch + 1, ..from }, parts)))
         })
     }
 
@@ -230,12 +230,12 @@ fn read_coordinator(row: &Row) -> Result<Coordinator> {
 
 fn read_unfinished(row: &Row) -> Result<Unfinished> {
     Ok(Unfinished {
-        tenure: Tenure { query: row.get(0)?, epoch: row.get(1)? },
+        term: Term { query: row.get(0)?, epoch: row.get(1)? },
         owner: row.get(2)?,
         user: row.get(3)?,
         submitted_at: row.get(4)?,
         queued: row.get(5)?,
-        lasting: row.get(6)?,
+        recoverable: row.get(6)?,
         cancel_requested: row.get(7)?,
     })
 }

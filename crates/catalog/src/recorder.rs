@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
-use pivotwell_protocol::{Adaptation, Error, Owner, Result, Save, SqlState, Tenure, Totals};
+use pivotwell_protocol::{Adaptation, Error, Owner, Result, Save, SqlState, Term, Totals};
 
 use crate::database::Runs;
 use crate::{Database, Durability, QueryState, Transaction, Value, values};
@@ -40,7 +40,7 @@ pub enum QueryChange {
 }
 
 struct Pending {
-    tenure: Tenure,
+    term: Term,
     change: QueryChange,
     at: DateTime<Utc>,
     done: Box<dyn FnOnce(Result<()>) + Send>,
@@ -48,7 +48,7 @@ struct Pending {
 
 /// The errors that clients were given in the place of ends that are still on their way. They do not
 /// wait their turn, so that nobody sees such a query as finished meanwhile.
-type Denials = Arc<Mutex<HashMap<Tenure, Error>>>;
+type Denials = Arc<Mutex<HashMap<Term, Error>>>;
 
 pub(crate) struct Recorder {
     pending: mpsc::Sender<Pending>,
@@ -57,8 +57,8 @@ pub(crate) struct Recorder {
 
 struct Writer {
     database: Database,
-    /// Tenures of which a save has failed for good. A later one would leave a gap.
-    broken: HashSet<Tenure>,
+    /// Terms of which a save has failed for good. A later one would leave a gap.
+    broken: HashSet<Term>,
     denials: Denials,
 }
 
@@ -82,20 +82,20 @@ impl Recorder {
 
     pub fn record(
         &self,
-        tenure: Tenure,
+        term: Term,
         change: QueryChange,
         done: impl FnOnce(Result<()>) + Send + 'static,
     ) {
         // The thread ends only when this sender is dropped.
-        let _ = self.pending.send(Pending { tenure, change, at: Utc::now(), done: Box::new(done) });
+        let _ = self.pending.send(Pending { term, change, at: Utc::now(), done: Box::new(done) });
     }
 
-    pub fn deny_end(&self, tenure: Tenure, error: Error) {
+    pub fn deny_end(&self, term: Term, error: Error) {
         let denials = self.denials.clone();
-        denials.lock().insert(tenure, error.clone());
+        denials.lock().insert(term, error.clone());
         // It comes after the denied end, so the denial is in a transaction that does too.
         let end = QueryChange::End { totals: Totals::default(), error: Some(error) };
-        self.record(tenure, end, move |_| drop(denials.lock().remove(&tenure)));
+        self.record(term, end, move |_| drop(denials.lock().remove(&term)));
     }
 }
 
@@ -107,7 +107,7 @@ impl Writer {
             return self.write(rest);
         }
         let after_gap = |it: &mut Pending| {
-            matches!(it.change, QueryChange::Save(_)) && self.broken.contains(&it.tenure)
+            matches!(it.change, QueryChange::Save(_)) && self.broken.contains(&it.term)
         };
         for refused in batch.extract_if(.., after_gap) {
             (refused.done)(Err(Error::internal("an earlier part of the query's record was lost")));
@@ -115,7 +115,7 @@ impl Writer {
         match self.commit(&batch) {
             Ok(fenced) => batch.into_iter().enumerate().for_each(|(place, pending)| {
                 if matches!(pending.change, QueryChange::End { .. }) {
-                    self.broken.remove(&pending.tenure);
+                    self.broken.remove(&pending.term);
                 }
                 (pending.done)(if fenced.contains(&place) {
                     Err(Error::taken_over())
@@ -126,9 +126,9 @@ impl Writer {
             // The fault may be one change's, and must not fail the others' queries.
             Err(_) if batch.len() > 1 => batch.into_iter().for_each(|one| self.write(vec![one])),
             Err(error) => batch.into_iter().for_each(|pending| {
-                tracing::error!(query = %pending.tenure.query, %error, "the history is incomplete");
+                tracing::error!(query = %pending.term.query, %error, "the history is incomplete");
                 if matches!(pending.change, QueryChange::Save(_)) {
-                    self.broken.insert(pending.tenure);
+                    self.broken.insert(pending.term);
                 }
                 (pending.done)(Err(error.clone()));
             }),
@@ -136,7 +136,7 @@ impl Writer {
     }
 
     fn commit(&self, batch: &[Pending]) -> Result<HashSet<usize>> {
-        let denial = |(it, error): (&Tenure, &Error)| {
+        let denial = |(it, error): (&Term, &Error)| {
             values![it.query, it.epoch, error.message, error.state.as_str()].into()
         };
         let statements = || {
@@ -165,8 +165,8 @@ impl Writer {
 fn first_after_its_end(batch: &[Pending]) -> Option<usize> {
     let mut ended = HashSet::new();
     batch.iter().position(|pending| match pending.change {
-        QueryChange::End { .. } => !ended.insert(pending.tenure),
-        _ => ended.contains(&pending.tenure),
+        QueryChange::End { .. } => !ended.insert(pending.term),
+        _ => ended.contains(&pending.term),
     })
 }
 
@@ -231,21 +231,21 @@ fn statements(batch: &[Pending]) -> [Runs; 9] {
     let mut statements = sql.map(|sql| (sql.to_owned(), Vec::new()));
     let [journaled, begins, updates, pivots, parts, ends, published, ended, owners] =
         statements.each_mut().map(|it| &mut it.1);
-    for pending @ Pending { tenure, change, at, .. } in batch {
+    for pending @ Pending { term, change, at, .. } in batch {
         begins.extend(begin(pending).map(Vec::from));
         let into =
             if matches!(change, QueryChange::End { .. }) { &mut *ends } else { &mut *updates };
         into.extend(update(pending).map(Vec::from));
         match change {
             QueryChange::Save(Save { pivots: new, journal, .. }) => {
-                pivots.extend(new.iter().map(|it| pivot(*tenure, it.0, *at, &it.1).into()));
-                journaled.extend(journal.iter().map(|_| values![tenure.query].into()));
+                pivots.extend(new.iter().map(|it| pivot(*term, it.0, *at, &it.1).into()));
+                journaled.extend(journal.iter().map(|_| values![term.query].into()));
                 parts.extend(
-                    journal.iter().map(|it| values![tenure.query, tenure.epoch, it.0, it.1].into()),
+                    journal.iter().map(|it| values![term.query, term.epoch, it.0, it.1].into()),
                 );
             }
-            QueryChange::Published => published.push(values![tenure.query, tenure.epoch].into()),
-            QueryChange::End { .. } => ended.push(values![tenure.query].into()),
+            QueryChange::Published => published.push(values![term.query, term.epoch].into()),
+            QueryChange::End { .. } => ended.push(values![term.query].into()),
             QueryChange::Begin { owner, .. } => *owners = vec![values![owner].into()],
             QueryChange::Queued(_) => {}
         }
@@ -264,13 +264,13 @@ fn fenced(batch: &[Pending], changed: &[Vec<u64>]) -> HashSet<usize> {
     batch.iter().enumerate().filter(refused).map(|(place, _)| place).collect()
 }
 
-/// For the transaction in which a query changes a table. Fails unless `tenure` still stands, and
+/// For the transaction in which a query changes a table. Fails unless `term` still stands, and
 /// makes the history agree with the table whatever becomes of the owner.
-pub(crate) fn finish_write(db: &Transaction, tenure: Tenure) -> Result<()> {
+pub(crate) fn finish_write(db: &Transaction, term: Term) -> Result<()> {
     let finished = db.execute(
         "UPDATE queries SET state = 'finished'
          WHERE query_id = $1 AND epoch = $2 AND finished_at IS NULL",
-        &values![tenure.query, tenure.epoch],
+        &values![term.query, term.epoch],
     )?;
     if finished == 0 {
         let message = "the write was cancelled, or given up while its coordinator was silent";
@@ -284,11 +284,11 @@ fn begin(pending: &Pending) -> Option<[Value; 8]> {
     let QueryChange::Begin { owner, coordinator, application, user, sql } = &pending.change else {
         return None;
     };
-    let (query, account) = (pending.tenure.query, crate::history::stored_account(Some(user)));
+    let (query, account) = (pending.term.query, crate::history::stored_account(Some(user)));
     Some(values![query, owner, coordinator, application, user.name, sql, pending.at, account])
 }
 
-fn update(Pending { tenure, change, at, .. }: &Pending) -> Option<[Value; 12]> {
+fn update(Pending { term, change, at, .. }: &Pending) -> Option<[Value; 12]> {
     let (state, ended_at, error, totals) = match change {
         QueryChange::Begin { .. } | QueryChange::Published => return None,
         QueryChange::Queued(true) => (Some(QueryState::Queued), None, None, None),
@@ -300,13 +300,13 @@ fn update(Pending { tenure, change, at, .. }: &Pending) -> Option<[Value; 12]> {
                 Some(error) if error.state == SqlState::QUERY_CANCELED => QueryState::Cancelled,
                 Some(_) => QueryState::Failed,
             };
-            // A query that never reached the scheduler of this tenure has no totals to give.
+            // A query that never reached the scheduler of this term has no totals to give.
             (Some(state), Some(at), error.as_ref(), Some(totals).filter(|it| it.plan_version.0 > 0))
         }
     };
     Some(values![
-        tenure.query,
-        tenure.epoch,
+        term.query,
+        term.epoch,
         state.map(|state| state.to_string()),
         ended_at,
         error.map(|error| &error.message),
@@ -320,10 +320,10 @@ fn update(Pending { tenure, change, at, .. }: &Pending) -> Option<[Value; 12]> {
     ])
 }
 
-fn pivot(tenure: Tenure, position: u32, at: DateTime<Utc>, pivot: &Adaptation) -> [Value; 17] {
+fn pivot(term: Term, position: u32, at: DateTime<Utc>, pivot: &Adaptation) -> [Value; 17] {
     values![
-        tenure.query,
-        tenure.epoch,
+        term.query,
+        term.epoch,
         position,
         pivot.version.0,
         at,

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{Error, Result, Stamp, Tenure, WriteId, WrittenFile};
+use pivotwell_protocol::{Error, Result, Stamp, Term, WriteId, WrittenFile};
 
 use crate::contents::{
     Contents, Edit, Meaning, Written, conflict, conflict_for, is_conflict, keys_conflict,
@@ -43,7 +43,7 @@ pub struct Commit {
     /// Those that made its files. Their epoch must still be open, and their disks unchanged.
     pub writes: Vec<Checked>,
     /// Of the query whose end this commit is.
-    pub tenure: Option<Tenure>,
+    pub term: Option<Term>,
     /// The files of [`Catalog::written`], with the holders that they have now.
     pub files: BTreeMap<i64, Vec<WrittenFile>>,
 }
@@ -312,7 +312,7 @@ impl Catalog {
     ) -> Result<Option<Stamp>> {
         // An epoch begins only once the one before it is closed, so the first write decides.
         let stamp = commit.writes.first().map(|it| stamp(db, it.write.epoch)).transpose()?;
-        commit.tenure.iter().try_for_each(|it| crate::recorder::finish_write(db, *it))?;
+        commit.term.iter().try_for_each(|it| crate::recorder::finish_write(db, *it))?;
         let shared = &self.0;
         let (tables, views) = (shared.tables.within(db)?.1, shared.views.within(db)?);
         let before = Contents::new(tables, views, shared.users.within(db)?);

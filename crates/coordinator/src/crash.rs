@@ -62,7 +62,7 @@ fn announce(mut alarms: PipeReader, engine: &Weak<Engine>) {
     tracing::error!(signal = signal[0], "the coordinator is crashing");
     // What begins in its last second is ended too.
     loop {
-        engine.driver.tenures.all().iter().for_each(|it| engine.driver.fail(it, error.clone()));
+        engine.driver.terms.all().iter().for_each(|it| engine.driver.fail(it, error.clone()));
         engine.sessions.all().iter().for_each(|session| session.terminate(&error));
         std::thread::sleep(std::time::Duration::from_millis(10));
     }

@@ -10,13 +10,13 @@
 //! The thread never waits: what takes time is answered by a later message.
 
 mod actor;
-mod album;
 mod eviction;
+mod file_locations;
 mod ordering;
 mod origin;
+mod profile_cache;
 mod running;
-mod tenures;
-mod whereabouts;
+mod terms;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -28,12 +28,11 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use pivotwell_catalog::{Catalog, QueryChange, patiently};
-use pivotwell_operators::storage::Tails;
+use pivotwell_formats::storage::Tails;
 use pivotwell_planner::query::Query;
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{
-    Bytes, Error, QueryId, Report, Result, Rows, Save, Settings, Tenure, Totals, UserLimits,
-    WorkerId,
+    Bytes, Error, QueryId, Report, Result, Rows, Save, Settings, Term, Totals, UserLimits, WorkerId,
 };
 use pivotwell_scheduler::{Elsewhere, Event, Limits, Liveness, Replayed, Scheduler, Wait};
 use pivotwell_sql::lower::Lowered;
@@ -44,13 +43,13 @@ use tokio::net::TcpListener;
 use crate::metrics::Labelled;
 use crate::spool::Spool;
 use actor::{Actor, Message};
-use album::Album;
 pub use eviction::start_eviction;
 pub use ordering::Ordering;
 use ordering::allowance;
 use origin::Origin;
+use profile_cache::ProfileCache;
 pub use running::{Receipts, RunningQuery};
-pub use tenures::{Owned, Tenures};
+pub use terms::{Owned, Terms};
 
 /// How long a query waits for the catalog to record something, before it fails.
 pub const TIME_TO_RECORD: Duration = Duration::from_secs(45);
@@ -67,14 +66,14 @@ const SMALLEST_CLUSTER: Capacity =
 
 #[derive(Clone)]
 pub struct Driver {
-    pub tenures: Arc<Tenures>,
-    pub whereabouts: Arc<whereabouts::Whereabouts>,
+    pub terms: Arc<Terms>,
+    pub file_locations: Arc<file_locations::FileLocations>,
     pub spool: Spool,
     tails: Arc<Tails>,
     catalog: Catalog,
     scheduler: Arc<Mutex<Scheduler>>,
     mailbox: mpsc::Sender<Message>,
-    album: Arc<Album>,
+    profile_cache: Arc<ProfileCache>,
     /// By kind.
     pub pivots: Labelled,
 }
@@ -93,14 +92,14 @@ impl Driver {
         let links =
             control::accept(workers, Host { name: catalog.name(), cluster: catalog.cluster_id()? });
         let driver = Self {
-            tenures: Arc::default(),
-            whereabouts: Arc::default(),
+            terms: Arc::default(),
+            file_locations: Arc::default(),
             spool: Spool::new(spool_dir, SPOOL_MEMORY)?,
             tails,
             catalog,
             scheduler: Arc::new(Mutex::new(Scheduler::new(limits))),
             mailbox,
-            album: Arc::new(Album::new()),
+            profile_cache: Arc::new(ProfileCache::new()),
             pivots: Labelled::default(),
         };
         let actor = Actor::new(driver.clone());
@@ -129,7 +128,7 @@ impl Driver {
         settings: Settings,
         ordering: &Ordering,
     ) -> Result<RunningQuery> {
-        let owned = self.tenures.get(query).ok_or_else(Error::cancelled)?;
+        let owned = self.terms.get(query).ok_or_else(Error::cancelled)?;
         let (capacity, program) = (self.capacity(), lowered.program.encode());
         self.admit_program(&owned, Bytes(program.len() as u64))?;
         let outline = lowered.outline;
@@ -139,12 +138,12 @@ impl Driver {
         let origin =
             Origin { query: lowered.query, settings, capacity, program, outline: outline.clone() };
         let (saved, saving) = mpsc::channel();
-        if owned.lasting {
+        if owned.recoverable {
             let journal = Some((0, origin.encode(&lowered.schema)?));
             let save = QueryChange::Save(Save { journal, ..Save::default() });
-            self.catalog.record(owned.tenure, save, move |outcome| drop(saved.send(outcome)));
+            self.catalog.record(owned.term, save, move |outcome| drop(saved.send(outcome)));
         }
-        let ((planner, program), lasting) = (origin.plan(ordering)?, owned.lasting);
+        let ((planner, program), recoverable) = (origin.plan(ordering)?, owned.recoverable);
         let (running, deliveries) = RunningQuery::new(
             self.clone(),
             owned.clone(),
@@ -153,9 +152,10 @@ impl Driver {
             outline,
             Rows(0),
         );
-        let event = Event::Submitted { query, user, planner: Box::new(planner), program, lasting };
+        let event =
+            Event::Submitted { query, user, planner: Box::new(planner), program, recoverable };
         self.post(Message::Submit { owned, event, deliveries });
-        if lasting {
+        if recoverable {
             let saved = patiently(TIME_TO_RECORD, |time| saving.recv_timeout(time).ok());
             saved.ok_or_else(|| self.catalog.away())??;
         }
@@ -176,7 +176,7 @@ impl Driver {
         let outline = origin.outline.clone();
         let (planner, program) = origin.plan(&Ordering::default())?;
         let replayed =
-            Replayed::new(owned.tenure, Box::new(planner.clone()), program, saves, client)?;
+            Replayed::new(owned.term, Box::new(planner.clone()), program, saves, client)?;
         let from = client.unwrap_or_default();
         let (running, deliveries) =
             RunningQuery::new(self.clone(), owned.clone(), schema, planner, outline, from);
@@ -185,11 +185,11 @@ impl Driver {
         Ok(running)
     }
 
-    /// Ends a tenure from outside its session, whose next read gets the error.
+    /// Ends a term from outside its session, whose next read gets the error.
     pub fn stop(&self, owned: &Owned, error: Error) {
         if owned.stopped.set(error.clone()).is_ok() {
             owned.spooled.revoke(&error);
-            self.tell_as(owned.tenure, Event::Stopped { query: owned.tenure.query, error });
+            self.tell_as(owned.term, Event::Stopped { query: owned.term.query, error });
         }
     }
 
@@ -198,7 +198,7 @@ impl Driver {
         let totals = self.last_totals(owned);
         let _ = self
             .catalog
-            .record_now(owned.tenure, QueryChange::End { totals, error: Some(Error::cancelled()) });
+            .record_now(owned.term, QueryChange::End { totals, error: Some(Error::cancelled()) });
         self.stop(owned, Error::cancelled());
         owned.cancelled.cancel();
     }
@@ -208,14 +208,14 @@ impl Driver {
         let totals = self.last_totals(owned);
         if owned.stopped.get().is_none() {
             let end = QueryChange::End { totals, error: Some(error.clone()) };
-            self.catalog.record(owned.tenure, end, drop);
+            self.catalog.record(owned.term, end, drop);
             self.stop(owned, error);
         }
     }
 
     /// As far as they can be had without waiting for a scheduler that is busy.
     fn last_totals(&self, owned: &Owned) -> Totals {
-        let totals = self.scheduler.try_lock_for(TICK).and_then(|it| it.totals(owned.tenure.query));
+        let totals = self.scheduler.try_lock_for(TICK).and_then(|it| it.totals(owned.term.query));
         totals.or(owned.final_totals.get().copied()).unwrap_or_default()
     }
 
@@ -225,8 +225,8 @@ impl Driver {
 
     /// Those of its queries that have given up their places, because their clients do not read.
     pub fn parked(&self) -> Vec<QueryId> {
-        let (owned, scheduler) = (self.tenures.all(), self.scheduler.lock());
-        let mut parked: Vec<_> = owned.iter().map(|it| it.tenure.query).collect();
+        let (owned, scheduler) = (self.terms.all(), self.scheduler.lock());
+        let mut parked: Vec<_> = owned.iter().map(|it| it.term.query).collect();
         parked.retain(|&query| scheduler.is_parked(query));
         parked.sort();
         parked
@@ -299,7 +299,7 @@ impl Driver {
     /// How long ago the scheduler began its last step. It is due to step at every tick.
     pub fn lag(&self, patience: Duration) -> Duration {
         let stepped = self.scheduler.try_lock_for(patience).map(|scheduler| scheduler.now());
-        stepped.map_or(patience, |at| self.album.epoch.elapsed().saturating_sub(at))
+        stepped.map_or(patience, |at| self.profile_cache.epoch.elapsed().saturating_sub(at))
     }
 
     fn post(&self, message: Message) {
@@ -311,9 +311,9 @@ impl Driver {
         self.post(Message::Event(event));
     }
 
-    /// Has no effect once the tenure is over, even if the query runs here under another.
-    fn tell_as(&self, tenure: Tenure, event: Event) {
-        self.post(Message::For { tenure, event });
+    /// Has no effect once the term is over, even if the query runs here under another.
+    fn tell_as(&self, term: Term, event: Event) {
+        self.post(Message::For { term, event });
     }
 
     async fn accept(self, mut links: BoxStream<'static, WorkerLink>, mut next: WorkerId) {
@@ -327,7 +327,7 @@ impl Driver {
             tokio::spawn(async move {
                 while let Some(report) = reports.next().await {
                     if let Report::Taken(later) = report
-                        && let Some(owned) = driver.tenures.note_takeover(later)
+                        && let Some(owned) = driver.terms.note_takeover(later)
                     {
                         driver.stop(&owned, Error::taken_over());
                     }

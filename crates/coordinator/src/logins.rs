@@ -15,7 +15,7 @@ use pivotwell_catalog::{Catalog, PATIENCE, User, UserChange, UserOptions, Users}
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 
 use crate::blocking::blocking;
-use crate::door::{DoorConfig, Peer, is_local};
+use crate::listener::{ListenerConfig, Peer, is_local};
 use parking_lot::Mutex;
 pub use scram::{Binding, Exchange, Verifier};
 use throttle::Throttle;
@@ -85,7 +85,7 @@ impl Logins {
     }
 
     /// Fails if one of the `addresses` for clients is beyond loopback while there is no user.
-    pub async fn prepare(&self, config: &DoorConfig, addresses: &[SocketAddr]) -> Result<()> {
+    pub async fn prepare(&self, config: &ListenerConfig, addresses: &[SocketAddr]) -> Result<()> {
         if let Some(password) = &config.admin_password {
             self.ensure_admin(password).await?;
         }

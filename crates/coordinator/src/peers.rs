@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use pivotwell_catalog::{Catalog, Coordinator, LEASE, QueryChange, Roll, Unfinished};
-use pivotwell_protocol::{Error, QueryId, Result, SqlState, Tenure, Totals};
+use pivotwell_protocol::{Error, QueryId, Result, SqlState, Term, Totals};
 use pivotwell_scheduler::Elsewhere;
 use serde::{Deserialize, Serialize};
 
@@ -84,7 +84,7 @@ struct Rounds {
     last_round: Instant,
     reached_workers_at: Instant,
     /// Queries that the roll gives to this coordinator, and that nobody here runs.
-    strays: HashMap<Tenure, Instant>,
+    strays: HashMap<Term, Instant>,
     silences: silences::Silences,
     runtime: tokio::runtime::Handle,
 }
@@ -161,7 +161,7 @@ impl Peers {
 
     fn note_queries(&self, roll: &Roll, at: Instant) {
         let mut first_seen = self.first_seen.lock();
-        let queries = roll.queries.iter().map(|it| it.tenure.query);
+        let queries = roll.queries.iter().map(|it| it.term.query);
         *first_seen = queries.map(|it| (it, first_seen.get(&it).copied().unwrap_or(at))).collect();
     }
 
@@ -224,8 +224,8 @@ pub fn retire(engine: &Engine) {
 /// Leaves the queries that can be taken over to the other coordinators, if there are any.
 fn hand_over(engine: &Engine) {
     if engine.peers.has_others() {
-        let lasting = engine.driver.tenures.all().into_iter().filter(|owned| owned.lasting);
-        lasting.for_each(|owned| engine.driver.stop(&owned, Error::taken_over()));
+        let recoverable = engine.driver.terms.all().into_iter().filter(|owned| owned.recoverable);
+        recoverable.for_each(|owned| engine.driver.stop(&owned, Error::taken_over()));
     }
 }
 
@@ -244,7 +244,7 @@ impl Rounds {
     fn make(&mut self) -> Result<()> {
         self.renew()?;
         // Before the roll, so that none of them can be newer than it.
-        let owned = self.engine.driver.tenures.all();
+        let owned = self.engine.driver.terms.all();
         let began = Instant::now();
         let mut roll = self.catalog.roll()?;
         self.silences.measure(&mut roll.coordinators, Instant::now());
@@ -264,7 +264,7 @@ impl Rounds {
             .obey(self.engine.peers.news(|it| it.signals.clone()).into_iter().collect());
         let parked = self.engine.peers.news(|it| it.parked.clone()).into_iter();
         let parked: HashSet<_> = parked.chain(self.engine.driver.parked()).collect();
-        roll.queries.retain(|query| !parked.contains(&query.tenure.query));
+        roll.queries.retain(|query| !parked.contains(&query.term.query));
         self.share_limits(&roll)?;
         let users = || self.catalog.refresh().and_then(|()| self.catalog.users());
         let users = self.engine.sessions.end_those_of_dropped(users)?;
@@ -281,7 +281,7 @@ impl Rounds {
             // What idle sessions last ran would be most of the news.
             news.sessions = self.engine.sessions.rows();
             news.sessions.iter_mut().filter(|it| !it.is_active).for_each(|it| it.query.clear());
-            for query in driver.tenures.all().iter().map(|owned| owned.tenure.query) {
+            for query in driver.terms.all().iter().map(|owned| owned.term.query) {
                 let wait = || driver.wait(query).map(|wait| wait.to_string());
                 news.queries.extend(driver.totals(query).map(|totals| (query, (totals, wait()))));
             }
@@ -331,19 +331,19 @@ impl Rounds {
     /// Makes what runs here agree with what the roll says.
     fn obey(&mut self, roll: &Roll, owned: &[Arc<Owned>]) {
         let own = roll.queries.iter().filter(|it| it.owner == self.id);
-        let mut listed: HashMap<_, _> = own.map(|it| (it.tenure, it)).collect();
+        let mut listed: HashMap<_, _> = own.map(|it| (it.term, it)).collect();
         for owned in owned {
-            match listed.remove(&owned.tenure) {
+            match listed.remove(&owned.term) {
                 None => self.engine.driver.stop(owned, Error::taken_over()),
                 Some(query) if query.cancel_requested => self.engine.driver.cancel(owned),
                 Some(_) => {}
             }
         }
-        self.strays.retain(|tenure, _| listed.contains_key(tenure));
-        for &tenure in listed.keys() {
-            let waited = self.strays.entry(tenure).or_insert_with(Instant::now).elapsed();
-            if waited > TIME_TO_RETURN && self.engine.peers.patience_with(tenure.query).is_none() {
-                self.fail(tenure, orphaned());
+        self.strays.retain(|term, _| listed.contains_key(term));
+        for &term in listed.keys() {
+            let waited = self.strays.entry(term).or_insert_with(Instant::now).elapsed();
+            if waited > TIME_TO_RETURN && self.engine.peers.patience_with(term.query).is_none() {
+                self.fail(term, orphaned());
             }
         }
     }
@@ -358,28 +358,28 @@ impl Rounds {
         };
         // Each coordinator has a turn, so that one does not adopt them all, nor all try for each.
         let alive = roll.coordinators.iter().filter(|it| it.is_alive()).map(|it| it.id);
-        let (alive, number) = (alive.collect::<Vec<_>>(), query.tenure.query.0 as usize);
+        let (alive, number) = (alive.collect::<Vec<_>>(), query.term.query.0 as usize);
         let own_turn = alive.iter().cycle().nth(number % alive.len().max(1)) == Some(&self.id);
-        let hopeless = !query.lasting
-            || query.tenure.epoch == Tenure::LAST_EPOCH
+        let hopeless = !query.recoverable
+            || query.term.epoch == Term::LAST_EPOCH
             || silence > 2 * TIME_TO_RETURN;
         if hopeless && witnessed > ABANDONED_AFTER {
             let message = "the coordinator stopped before the query ended";
-            self.fail(query.tenure, Error::new(SqlState::ADMIN_SHUTDOWN, message));
+            self.fail(query.term, Error::new(SqlState::ADMIN_SHUTDOWN, message));
         } else if !hopeless
             && witnessed > LEASE
             && own_turn
             && self.engine.storage.believes_catalog()
             && self.engine.driver.active_workers() > 0
         {
-            self.runtime.spawn(adopt(self.engine.clone(), query.tenure, query.user.clone()));
+            self.runtime.spawn(adopt(self.engine.clone(), query.term, query.user.clone()));
         }
     }
 
-    fn fail(&self, tenure: Tenure, error: Error) {
+    fn fail(&self, term: Term, error: Error) {
         let end = QueryChange::End { totals: Totals::default(), error: Some(error) };
-        if self.catalog.record_now(tenure, end).is_ok() {
-            tracing::warn!(query = %tenure.query, "failed a query that had no owner");
+        if self.catalog.record_now(term, end).is_ok() {
+            tracing::warn!(query = %term.query, "failed a query that had no owner");
         }
     }
 
@@ -393,7 +393,7 @@ impl Rounds {
         }
         let usable = wanted.min(self.seats);
         let scheduled = self.engine.peers.news(|it| it.queries.keys().copied().collect::<Vec<_>>());
-        let own = self.engine.driver.tenures.all().into_iter().map(|it| it.tenure.query);
+        let own = self.engine.driver.terms.all().into_iter().map(|it| it.term.query);
         let ahead = seats::ahead(roll, self.id, &own.chain(scheduled).collect());
         let elsewhere = Elsewhere { seats: limit - usable, ahead, ..others };
         self.seats = usable.max(self.engine.driver.share_limits(elsewhere));

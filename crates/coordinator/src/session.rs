@@ -6,6 +6,7 @@ mod access;
 mod activity;
 mod answer;
 mod apart;
+pub mod arrow_parameters;
 mod cancel;
 mod copy_files;
 mod copy_out;
@@ -18,6 +19,7 @@ mod history;
 mod host;
 mod interrupt;
 mod jobs;
+mod maintenance;
 mod merging;
 mod parameters;
 mod pg_catalog;
@@ -31,7 +33,6 @@ mod script;
 mod statement;
 mod threads;
 mod transaction;
-mod upkeep;
 mod users;
 mod utility;
 mod variables;
@@ -54,6 +55,7 @@ use cursors::Cursor;
 pub use engine::Engine;
 pub use host::serve_as_sandbox;
 pub use interrupt::Interrupt;
+use maintenance::{INCOMPLETE_TABLES, Maintenance};
 pub use parameters::{Parameter, Value, has_open_modifier};
 use pg_catalog::Assignment;
 use prepared::Prepared;
@@ -65,7 +67,6 @@ use statement::Command;
 pub use statement::Statement;
 use transaction::{Provisional, Transaction};
 pub use transaction::{Remains, lost_transaction};
-use upkeep::{INCOMPLETE_TABLES, Upkeep};
 use variables::Variables;
 pub use variables::{ArrowNumeric, is_variable};
 pub use views::record_missing_reads;
@@ -270,7 +271,7 @@ impl Session {
         };
         let columns = match &statement.command {
             Command::Explain { .. } => Some(text_schema([PLAN_COLUMN])),
-            Command::Upkeep(Upkeep::AcceptCatalog | Upkeep::RecoverCatalog) => {
+            Command::Maintenance(Maintenance::AcceptCatalog | Maintenance::RecoverCatalog) => {
                 Some(text_schema(INCOMPLETE_TABLES))
             }
             Command::Show(name) => Some(self.show(name.as_deref())?.schema().clone()),
@@ -382,13 +383,13 @@ impl Session {
             Command::Cancel(query) => self.cancel(query).await?,
             Command::Load(_) => &self.load(statement).await?,
             Command::Export(export) => &self.export(statement, *export).await?,
-            Command::Upkeep(Upkeep::Retire { worker, retiring }) => {
+            Command::Maintenance(Maintenance::Retire { worker, retiring }) => {
                 self.retire(worker, retiring).await?
             }
-            Command::Upkeep(Upkeep::AcceptCatalog) => {
+            Command::Maintenance(Maintenance::AcceptCatalog) => {
                 return self.accept_catalog().await.map(Outcome::Rows);
             }
-            Command::Upkeep(Upkeep::RecoverCatalog) => {
+            Command::Maintenance(Maintenance::RecoverCatalog) => {
                 return self.recover_catalog().await.map(Outcome::Rows);
             }
             Command::Define => self.define(statement).await?,

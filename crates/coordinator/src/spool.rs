@@ -18,11 +18,11 @@ use std::task::{Context, Poll};
 use arrow::array::RecordBatch;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
-use pivotwell_operators::disk::empty_folder;
-use pivotwell_operators::exchange::{Frame, Receiver, Remote, Request, ResultDecoder};
+use pivotwell_exchange::{Frame, Receiver, Remote, Request, ResultDecoder};
 use pivotwell_protocol::{
     AttemptId, Bytes, Error, ExchangeId, Failure, QueryId, Result, Rows, SqlState,
 };
+use pivotwell_runtime::disk::empty_folder;
 use pivotwell_transport::flight;
 use tempfile::{NamedTempFile, TempPath};
 use tokio::fs::File;
@@ -248,7 +248,7 @@ mod tests {
     use arrow::compute::concat_batches;
     use datafusion::execution::memory_pool::UnboundedMemoryPool;
     use futures::TryStreamExt;
-    use pivotwell_operators::exchange::{OutputStore, retyped};
+    use pivotwell_exchange::{OutputStore, retyped};
     use pivotwell_protocol::{ColumnId, Layout, Output, Sink};
     use pivotwell_transport::socket;
     use tempfile::TempDir;

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!   a query -> reading: one snapshot, pinned      rounds: ask the disks -> keeper -> catalog, disks
-//!   a write -> writing: check, commit, tell       roster: who has which disk
+//!   a write -> writing: check, commit, tell       disk registry: who has which disk
 //! ```
 //!
 //! The [`witnesses`] tell whether the catalog is the latest, and the [`archives`] bring it
@@ -13,11 +13,11 @@
 
 mod archives;
 mod committing;
+mod disk_registry;
 mod locating;
+mod maintenance;
 mod reading;
-mod roster;
 mod rounds;
-mod upkeep;
 mod witnesses;
 mod writing;
 
@@ -29,13 +29,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pivotwell_catalog::{ArchiveRecord, Catalog, SignOfLife};
-use pivotwell_keeper::{Activity, Transfer};
 use pivotwell_protocol::{EpochId, Result};
+use pivotwell_replication::{Activity, Transfer};
 use pivotwell_transport::flight::Client;
 use tokio::sync::{Notify, watch};
 
+use self::disk_registry::{DiskRegistry, Member};
 use self::reading::Listings;
-use self::roster::{Member, Roster};
 use self::witnesses::Witnesses;
 use self::writing::Unlisted;
 pub use self::writing::{Write, lost_file};
@@ -56,8 +56,8 @@ struct Shared {
     started: Instant,
     /// How long a disk may be away before its copies are made again.
     repair_after: Duration,
-    roster: watch::Sender<Roster>,
-    /// Held from a look at the workers until the roster shows it.
+    disk_registry: watch::Sender<DiskRegistry>,
+    /// Held from a look at the workers until the disk registry shows it.
     looking: Mutex<()>,
     witnesses: Witnesses,
     /// The last that was made for a commit. Held while another is.
@@ -98,7 +98,7 @@ impl Storage {
             workers: Client::new(tokio::runtime::Handle::current()),
             started: Instant::now(),
             repair_after,
-            roster: watch::Sender::default(),
+            disk_registry: watch::Sender::default(),
             looking: Mutex::default(),
             writes,
             listings,
@@ -111,11 +111,11 @@ impl Storage {
         }));
         storage.begin_epoch()?;
         let locating = storage.clone();
-        let locator = &storage.0.driver.whereabouts.locator;
+        let locator = &storage.0.driver.file_locations.locator;
         locator.get_or_init(|| Box::new(move |files| Box::pin(locating.clone().locate(files))));
-        let (roster, writable) =
-            (storage.0.roster.subscribe(), &storage.0.driver.whereabouts.writable);
-        writable.get_or_init(|| Box::new(move || roster.borrow().writable()));
+        let (disk_registry, writable) =
+            (storage.0.disk_registry.subscribe(), &storage.0.driver.file_locations.writable);
+        writable.get_or_init(|| Box::new(move || disk_registry.borrow().writable()));
         tokio::spawn(storage.clone().keep_reporting());
         tokio::spawn(storage.clone().keep_reviewing());
         tokio::spawn(storage.clone().keep_archiving());
@@ -145,7 +145,8 @@ impl Storage {
             let leased = self.blocking(|storage| {
                 storage.report()?;
                 storage.give_up_silent_coordinators()?;
-                let reaches_disks = storage.0.roster.borrow().members.values().any(Member::serves);
+                let reaches_disks =
+                    storage.0.disk_registry.borrow().members.values().any(Member::serves);
                 Ok(reaches_disks && storage.0.catalog.lease(LEASE.0, LEASE.1)?)
             });
             self.0.has_lease.store(leased.await.unwrap_or(false), Relaxed);
@@ -168,7 +169,7 @@ impl Storage {
             tracing::warn!("this coordinator was taken for dead, and its writes were given up");
             self.begin_epoch()?;
         }
-        self.0.driver.whereabouts.note_report();
+        self.0.driver.file_locations.note_report();
         Ok(())
     }
 

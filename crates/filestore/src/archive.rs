@@ -18,9 +18,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pivotwell_operators::disk::{Disk, Kept};
-use pivotwell_operators::storage::own_files::{ARCHIVE as NAME, ARCHIVE_DRAFT as DRAFT};
+use pivotwell_formats::storage::own_files::{ARCHIVE as NAME, ARCHIVE_DRAFT as DRAFT};
 use pivotwell_protocol::{Archive, ArchivePiece, ArchiveSpan, Bytes};
+use pivotwell_runtime::disk::{Disk, Kept};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::folder::{Fingerprint, absent_is_fine};

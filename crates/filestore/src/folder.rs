@@ -20,9 +20,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pivotwell_operators::disk::{Disk, Kept};
-use pivotwell_operators::storage::own_files::{ARCHIVE, WORKER};
+use pivotwell_formats::storage::own_files::{ARCHIVE, WORKER};
 use pivotwell_protocol::{Bytes, DiskId, EpochId, FileId, Health, Inventory, Stamp};
+use pivotwell_runtime::disk::{Disk, Kept};
 use tempfile::NamedTempFile;
 
 use crate::archive::ArchiveFile;

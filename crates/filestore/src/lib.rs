@@ -27,9 +27,9 @@ use std::time::{Duration, Instant};
 
 use datafusion::error::DataFusionError;
 use parking_lot::Mutex;
-use pivotwell_operators::disk::{Disk, unwritable};
-use pivotwell_operators::failure::find;
 use pivotwell_protocol::{Bytes, DiskId, Error, Failure, Holder, Mount, Result, SqlState};
+use pivotwell_runtime::disk::{Disk, unwritable};
+use pivotwell_runtime::failure::find;
 use pivotwell_transport::flight::Client;
 use tokio::runtime::Handle;
 

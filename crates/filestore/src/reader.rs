@@ -12,7 +12,7 @@ use bytes::{Bytes, BytesMut};
 use futures::future::{BoxFuture, ready, select_all};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
-use pivotwell_operators::storage::{Ranges, Storage};
+use pivotwell_formats::storage::{Ranges, Storage};
 use pivotwell_protocol::{
     Error, Failure, File, FileRequest, Holder, Result, SqlState, Stored, Urgency,
 };

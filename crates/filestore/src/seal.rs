@@ -15,8 +15,8 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
-use pivotwell_operators::disk::read_range;
 use pivotwell_protocol::FileId;
+use pivotwell_runtime::disk::read_range;
 use rustix::io::Errno;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 

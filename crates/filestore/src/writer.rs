@@ -12,12 +12,12 @@ use std::sync::Arc;
 use datafusion::common::Result as Raised;
 use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, TryFutureExt};
-use pivotwell_operators::failure::raise;
-use pivotwell_operators::write::{Destination, Draft};
+use pivotwell_formats::write::{Destination, Draft};
 use pivotwell_protocol::{
     Bytes, Failure, File, FileId, FileRequest, Holder, Result, SqlState, Stored, TableTarget,
     Urgency, around, take_apart,
 };
+use pivotwell_runtime::failure::raise;
 
 use crate::folder::Incoming;
 use crate::seal::seal;

@@ -14,10 +14,10 @@ use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 use futures::TryStreamExt;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
-use pivotwell_operators::exec::Exec;
 use pivotwell_operators::join::{BuildSide, JoinExec};
 use pivotwell_operators::runtime_filter::KeyFilter;
 use pivotwell_protocol::{Build, ColumnId, Join, JoinId, JoinKey, JoinKind, Rows, Side, Size};
+use pivotwell_runtime::exec::Exec;
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;

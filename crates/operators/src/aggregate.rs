@@ -37,8 +37,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 pub(crate) use self::groups::Groups;
 use self::sets::SetsExec;
-use crate::exec::{Batches, Exec, Plan};
 use crate::handover::{Handover, feed, in_batches};
+use pivotwell_runtime::exec::{Batches, Exec, Plan};
 
 /// A partial aggregate is judged after this many rows. If more than this share of them began a
 /// group, the next so many are not grouped.

@@ -12,7 +12,7 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
-use crate::exec::{Batches, Exec, Plan};
+use pivotwell_runtime::exec::{Batches, Exec, Plan};
 
 /// The plan that took over, if any did. It is kept so that what it spills is counted.
 #[derive(Default)]

@@ -17,8 +17,8 @@ use datafusion::logical_expr::{ColumnarValue, Operator};
 use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, LikeExpr, Literal};
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 
-pub(crate) use self::decimals::widen;
-pub(crate) use self::moments::micros_a_tick;
+pub use self::decimals::widen;
+pub use self::moments::micros_a_tick;
 
 type Expr = Arc<dyn PhysicalExpr>;
 
@@ -44,7 +44,7 @@ pub fn accelerated(expr: Expr, input: &Schema) -> Result<Expr> {
 /// Statistics are read only through DataFusion's casts. Of an infinite bound those fail, so that nothing
 /// is skipped, or give a time beyond all finite ones. That is not infinite, so beside an infinite constant
 /// the casts stay ours.
-pub(crate) fn with_stock_casts(expr: Expr) -> Result<Expr> {
+pub fn with_stock_casts(expr: Expr) -> Result<Expr> {
     if expr.exists(|part| Ok(moments::is_infinite_constant(part)))? {
         return Ok(expr);
     }

@@ -19,8 +19,8 @@ use datafusion::physical_expr::PhysicalExpr;
 use futures::TryStreamExt;
 use pivotwell_protocol::{Bytes, Rows};
 
-use crate::hash::hash_rows;
 use crate::join::packing::{self, Packing};
+use pivotwell_runtime::hash::hash_rows;
 
 const BLOOM_BITS_PER_KEY: u64 = 16;
 

@@ -20,9 +20,9 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
-use crate::exec::{Batches, Exec, Plan};
 use crate::handover::{Handover, feed};
-use crate::pace::Pace;
+use pivotwell_runtime::exec::{Batches, Exec, Plan};
+use pivotwell_runtime::pace::Pace;
 
 /// How many bytes of the keys are searched for differences at a time.
 const WINDOW_BYTES: usize = 64;

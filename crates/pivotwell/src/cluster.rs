@@ -24,7 +24,7 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use futures::future::join_all;
 use nix::sys::signal::Signal;
-use pivotwell_operators::storage::own_files;
+use pivotwell_formats::storage::own_files;
 use pivotwell_protocol::Bytes;
 use pivotwell_transport::certificates;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -36,7 +36,7 @@ use layout::Role;
 use ports::Ports;
 use process::Process;
 
-use crate::doors::DoorFlags;
+use crate::listeners::ListenerFlags;
 use crate::machine::allow_many_open_files;
 use crate::node::{LogFlags, LogFormat};
 use crate::operations::OperationFlags;
@@ -86,7 +86,7 @@ pub struct Flags {
     #[arg(long, env = "PIVOTWELL_PUBLIC")]
     public: bool,
     #[command(flatten)]
-    doors: DoorFlags,
+    listeners: ListenerFlags,
     #[command(flatten)]
     operations: OperationFlags,
     #[command(flatten)]
@@ -107,7 +107,7 @@ impl Flags {
             port: 0,
             allow_path: vec![data],
             public: false,
-            doors: DoorFlags::default(),
+            listeners: ListenerFlags::default(),
             operations: OperationFlags::default(),
             log: LogFlags { log: "info".into(), log_format: LogFormat::Text },
         }
@@ -194,9 +194,11 @@ impl Cluster {
     async fn wait_for_workers(&mut self, wanted: usize) -> Result<()> {
         let deadline = Instant::now() + TIME_TO_START;
         loop {
-            let doors = self.description.nodes.iter().filter_map(|node| node.doors.as_ref());
-            let coordinators = doors.clone().count();
-            let asking = join_all(doors.map(|doors| active_workers(&doors.http, coordinators)));
+            let listeners =
+                self.description.nodes.iter().filter_map(|node| node.listeners.as_ref());
+            let coordinators = listeners.clone().count();
+            let asking =
+                join_all(listeners.map(|listeners| active_workers(&listeners.http, coordinators)));
             let asking = async { asking.await.into_iter().min().flatten() };
             let active = tokio::time::timeout(Duration::from_secs(1), asking).await.ok().flatten();
             if let Some((name, status)) = self.next_death() {

@@ -14,7 +14,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use clap::{Arg, Command, value_parser};
-use pivotwell_operators::storage::own_files;
+use pivotwell_formats::storage::own_files;
 use toml::{Table, Value};
 
 const FLAG: &str = "config";

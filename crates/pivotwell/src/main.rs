@@ -6,8 +6,8 @@ mod certificates;
 mod cluster;
 mod configuration;
 mod demo;
-mod doors;
 mod generate;
+mod listeners;
 mod log;
 mod machine;
 mod node;
@@ -44,10 +44,10 @@ enum Command {
     /// Write the freight data set, whose skew and correlations mislead planners.
     Generate(generate::Flags),
     /// Coordinators that share a SQLite file start this by themselves.
-    #[command(name = pivotwell_coordinator::SCRIBE_COMMAND, hide = true)]
-    Scribe { catalog: std::path::PathBuf },
+    #[command(name = pivotwell_server::SQLITE_WRITER_COMMAND, hide = true)]
+    SqliteWriter { catalog: std::path::PathBuf },
     /// A coordinator starts this by itself, to parse and plan in.
-    #[command(name = pivotwell_coordinator::SANDBOX_COMMAND, hide = true)]
+    #[command(name = pivotwell_server::SANDBOX_COMMAND, hide = true)]
     Sandbox { memory: pivotwell_protocol::Bytes },
     /// Copy the catalog into one file. Coordinators may go on running.
     Backup(backup::BackupFlags),
@@ -74,10 +74,10 @@ fn run() -> anyhow::Result<()> {
         Command::Coordinator(flags) => block_on(None, node::run_coordinator(flags)),
         Command::Worker(flags) => block_on(Some(1), node::run_worker(flags)),
         Command::Certificates(flags) => certificates::run(flags),
-        Command::Scribe { catalog } => {
-            pivotwell_coordinator::serve_as_scribe(&catalog).map_err(Into::into)
+        Command::SqliteWriter { catalog } => {
+            pivotwell_server::serve_as_sqlite_writer(&catalog).map_err(Into::into)
         }
-        Command::Sandbox { memory } => Ok(pivotwell_coordinator::serve_as_sandbox(memory)?),
+        Command::Sandbox { memory } => Ok(pivotwell_server::serve_as_sandbox(memory)?),
         Command::Generate(flags) => generate::run(flags),
         Command::Backup(flags) => backup::back_up(flags),
         Command::Restore(flags) => backup::restore(flags),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use clap::{Args, ValueEnum};
-use pivotwell_operators::storage::own_files;
+use pivotwell_formats::storage::own_files;
 use pivotwell_protocol::Bytes;
 use pivotwell_transport::certificates::{self, Membership};
 use pivotwell_transport::socket;
@@ -17,7 +17,7 @@ use pivotwell_worker::stored_bytes;
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
 
-use crate::doors::DoorFlags;
+use crate::listeners::ListenerFlags;
 use crate::machine::{
     allow_many_open_files, cores, disk_for_workers, host_name, memory_for_workers,
 };
@@ -46,7 +46,7 @@ pub struct CoordinatorFlags {
     #[arg(default_value = "127.0.0.1:5436")]
     listen: SocketAddr,
     #[command(flatten)]
-    doors: DoorFlags,
+    listeners: ListenerFlags,
     /// Where the console, /health and /metrics are served.
     #[arg(long, env = "PIVOTWELL_HTTP", value_name = "IP:PORT", default_value = "127.0.0.1:5435")]
     http: SocketAddr,
@@ -169,14 +169,14 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
     prepare(&flags.node)?;
     own_files::reserve(flags.catalog_from.clone());
     own_files::COORDINATOR.claim(&flags.dir)?;
-    let config = pivotwell_coordinator::Config {
+    let config = pivotwell_server::Config {
         name: flags.name.unwrap_or_else(|| default_name(&flags.listen.to_string())),
         advertise: flags.advertise.or_else(host_name).unwrap_or("localhost".into()),
         limits: flags.operations.limits(),
         statement_memory: flags.operations.statement_memory,
         sql: flags.sql,
         flight: flags.flight,
-        doors: flags.doors.config()?,
+        listeners: flags.listeners.config()?,
         workers: flags.listen,
         http: flags.http,
         console: flags.operations.console(),
@@ -186,11 +186,11 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
         dir: flags.dir,
         catalog: flags
             .catalog_from
-            .map_or(Ok(flags.catalog), |it| crate::doors::read_password(&it))?,
+            .map_or(Ok(flags.catalog), |it| crate::listeners::read_password(&it))?,
         allow_paths: flags.allow_path,
     };
     let mut stop = std::pin::pin!(stop);
-    match pivotwell_coordinator::run(config, &mut stop).await {
+    match pivotwell_server::run(config, &mut stop).await {
         Err(error) if error.is_catalog_away() => {
             tracing::warn!(%error, "cannot start yet, or go on");
             let told_to_stop = tokio::time::timeout(Duration::from_millis(200), stop).await;

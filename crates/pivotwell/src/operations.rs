@@ -4,8 +4,10 @@
 use std::time::Duration;
 
 use clap::{ArgAction, Args, Parser};
-use pivotwell_coordinator::{ConsoleConfig, Limits, Retention};
 use pivotwell_protocol::Bytes;
+use pivotwell_server::ConsoleConfig;
+use pivotwell_server::Limits;
+use pivotwell_server::Retention;
 
 use crate::machine::host_name;
 

@@ -32,7 +32,7 @@ use progress::Reporter;
 pub use table::{harmless, table};
 
 use crate::cluster::{DEFAULT_PORT, Description};
-use crate::doors::read_password;
+use crate::listeners::read_password;
 
 #[derive(Args)]
 pub struct Flags {

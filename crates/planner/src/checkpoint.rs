@@ -9,7 +9,7 @@ use pivotwell_protocol::{
     Bytes, ColumnId, ExchangeId, JoinId, Layout, Rows, Size, Sketch, StageId, TableId,
 };
 
-use crate::facts::{Exchange, factor_between};
+use crate::estimates::{Exchange, factor_between};
 use crate::legality;
 use crate::plan::Plan;
 use crate::planner::Planner;
@@ -131,29 +131,31 @@ impl Planner {
 
     pub(crate) fn join_estimates(&self) -> BTreeMap<JoinId, f64> {
         let joins = self.plans.iter().flat_map(Plan::joins).filter(|join| legality::is_plain(join));
-        joins.map(|join| (join.id, self.facts.join_rows(join))).collect()
+        joins.map(|join| (join.id, self.estimates.join_rows(join))).collect()
     }
 
     /// The first checkpoint: the footers of the pinned files say how many rows each table has.
     pub(crate) fn observe_listing(&mut self) {
-        for table in (0..self.facts.tables.len() as u32).map(TableId) {
-            let rows = self.facts.listed_rows(table);
-            let believed = self.facts.count_table(table);
-            let columns = self.facts.columns_of(table);
-            let (estimated, observed) =
-                (self.facts.size(believed, &columns), self.facts.size(rows.0 as f64, &columns));
+        for table in (0..self.estimates.tables.len() as u32).map(TableId) {
+            let rows = self.estimates.listed_rows(table);
+            let believed = self.estimates.count_table(table);
+            let columns = self.estimates.columns_of(table);
+            let (estimated, observed) = (
+                self.estimates.size(believed, &columns),
+                self.estimates.size(rows.0 as f64, &columns),
+            );
             self.compare(estimated, observed, |planner| {
                 format!(
                     "the files of {} hold {rows} rows, not {believed:.0}",
-                    planner.facts.tables[table.index()].name
+                    planner.estimates.tables[table.index()].name
                 )
             });
-            let mut files = self.facts.tables[table.index()].files.iter().map(|it| &it.file);
+            let mut files = self.estimates.tables[table.index()].files.iter().map(|it| &it.file);
             if files.any(|file| file.nominal_rows.is_some() || !file.deleted.is_empty()) {
                 continue;
             }
             for scan in
-                self.facts.scans.iter_mut().filter(|scan| scan.table == table && !scan.filtered)
+                self.estimates.scans.iter_mut().filter(|scan| scan.table == table && !scan.filtered)
             {
                 (scan.counted, scan.exact) = (rows, true);
             }
@@ -163,7 +165,7 @@ impl Planner {
     /// Learns from a stage's commits so far, and says whether the plan should be looked at.
     pub(crate) fn checkpoint(&mut self, id: StageId) -> bool {
         if self.samples.contains(&id) {
-            self.observe_scout(id);
+            self.observe_sample_stage(id);
             return false;
         }
         // The first rows of a table say nothing of what its filters do to the others.
@@ -177,38 +179,39 @@ impl Planner {
     fn observe_table(&mut self, id: StageId) -> bool {
         let stage = &self.stages[id.index()];
         let Some(scan) = stage.scan else { return false };
-        let (table, read) = (self.facts.scans[scan.0].table, stage.committed_input_rows);
-        let rows = self.facts.listed_rows(table).0 as f64;
-        let believed = self.facts.count_table(table);
-        let columns = self.facts.columns_of(table);
-        self.compare(self.facts.size(believed, &columns), self.facts.size(rows, &columns), |planner| {
-            let (name, percent) = (&planner.facts.tables[table.index()].name, 100.0 * read / rows.max(1.0));
+        let (table, read) = (self.estimates.scans[scan.0].table, stage.committed_input_rows);
+        let rows = self.estimates.listed_rows(table).0 as f64;
+        let believed = self.estimates.count_table(table);
+        let columns = self.estimates.columns_of(table);
+        self.compare(self.estimates.size(believed, &columns), self.estimates.size(rows, &columns), |planner| {
+            let (name, percent) = (&planner.estimates.tables[table.index()].name, 100.0 * read / rows.max(1.0));
             format!("{percent:.1}% of {name} had {read:.0} rows, so all of it has {rows:.0} and not {believed:.0}")
         })
     }
 
     fn observe_source(&mut self, id: StageId) -> bool {
         let stage = &self.stages[id.index()];
-        let limited = self.facts.exchange(stage.fragment.sink.exchange).enough.is_some();
+        let limited = self.estimates.exchange(stage.fragment.sink.exchange).enough.is_some();
         let Some(scan) = stage.scan.filter(|_| !limited) else {
             return false;
         };
         let (passed, read) = (stage.sample.source, stage.sample.input_rows);
-        let facts = &mut self.facts.scans[scan.0];
-        facts.counted = facts.counted.max(stage.counts.source);
-        let table = facts.table;
+        let estimates = &mut self.estimates.scans[scan.0];
+        estimates.counted = estimates.counted.max(stage.counts.source);
+        let table = estimates.table;
         let selectivity = (passed.0 as f64).max(0.5) / read.max(1.0);
-        let (believed, rows) = (self.facts.scan_rows(scan), self.facts.listed_rows(table).0 as f64);
-        let columns = self.facts.columns_of(table);
-        let size = |rows| self.facts.size(rows, &columns);
+        let (believed, rows) =
+            (self.estimates.scan_rows(scan), self.estimates.listed_rows(table).0 as f64);
+        let columns = self.estimates.columns_of(table);
+        let size = |rows| self.estimates.size(rows, &columns);
         let (whole, counted) = (size(rows * selectivity), size(passed.0 as f64));
         let projection = Projection { whole, counted, share: read / rows.max(1.0) };
         let diverged = self.compare(size(believed), projection, |planner| {
-            let name = &planner.facts.tables[table.index()].name;
+            let name = &planner.estimates.tables[table.index()].name;
             format!("the scan of {name} has yielded {passed} rows, on course for {:.0} and not {believed:.0}", rows * selectivity)
         });
         if diverged {
-            self.facts.scans[scan.0].observe(selectivity);
+            self.estimates.scans[scan.0].observe(selectivity);
         }
         diverged
     }
@@ -222,7 +225,7 @@ impl Planner {
         }
         let sink = &self.stages[id.index()].fragment.sink;
         let (target, columns) = (sink.exchange, sink.columns.clone());
-        let exchange = self.facts.exchange(target);
+        let exchange = self.estimates.exchange(target);
         if !matches!(exchange.layout, Layout::Hashed(_)) || exchange.enough.is_some() {
             return false;
         }
@@ -240,10 +243,10 @@ impl Planner {
         {
             return false;
         }
-        self.facts.observe_width(&columns, committed);
-        let projected = self.facts.size(rows, &columns);
+        self.estimates.observe_width(&columns, committed);
+        let projected = self.estimates.size(rows, &columns);
         let counted = match so_far > committed.rows.0 as f64 {
-            true => self.facts.size(so_far, &columns),
+            true => self.estimates.size(so_far, &columns),
             false => committed,
         };
         let share = match counted.rows.0 {
@@ -268,17 +271,17 @@ impl Planner {
         }
         if diverged {
             self.stages[id.index()].overflowed |= growth > 1.0 && rows > ROWS_TO_JUDGE;
-            self.facts.exchange_mut(target).expected = projected;
+            self.estimates.exchange_mut(target).expected = projected;
         }
         diverged
     }
 
     /// An exchange is complete. Returns the source that reads it.
     pub(crate) fn seal(&mut self, id: ExchangeId, columns: Vec<ColumnId>) -> Plan {
-        let exchange = self.facts.exchange(id);
+        let exchange = self.estimates.exchange(id);
         let (expected, size, parts) = (exchange.expected, exchange.size, exchange.parts(id));
         if self.settings.adaptive && matches!(exchange.layout, Layout::Hashed(_)) {
-            self.facts.observe_width(&columns, size);
+            self.estimates.observe_width(&columns, size);
             self.observe_keys(id);
             self.observe_spans(id);
             self.compare(expected, size, |planner| {
@@ -297,45 +300,45 @@ impl Planner {
     pub(crate) fn observe_keys(&mut self, id: ExchangeId) {
         const NOTEWORTHY_ROWS: Rows = Rows(1000);
         let (sketches, rows) =
-            (self.facts.exchange(id).sketches.clone(), self.facts.exchange(id).size.rows);
+            (self.estimates.exchange(id).sketches.clone(), self.estimates.exchange(id).size.rows);
         for sketch in &sketches {
             let Some(&(_, count)) = sketch.heavy.first().filter(|hot| hot.1 >= NOTEWORTHY_ROWS)
             else {
                 continue;
             };
             let column = [sketch.column];
-            let even = 1.0 / self.facts.domain(sketch.column, rows.0 as f64).distinct;
-            let believed =
-                rows.0 as f64 * self.facts.heavy(sketch.column).first().map_or(even, |hot| hot.1);
+            let even = 1.0 / self.estimates.domain(sketch.column, rows.0 as f64).distinct;
+            let believed = rows.0 as f64
+                * self.estimates.heavy(sketch.column).first().map_or(even, |hot| hot.1);
             self.compare(
-                self.facts.size(believed, &column),
-                self.facts.size(count.0 as f64, &column),
+                self.estimates.size(believed, &column),
+                self.estimates.size(count.0 as f64, &column),
                 |planner| {
                     format!(
                         "one value of {} is in {count} of {rows} rows",
-                        planner.facts.columns[sketch.column.index()].name
+                        planner.estimates.columns[sketch.column.index()].name
                     )
                 },
             );
         }
-        self.facts.observe_sketches(&sketches, rows);
+        self.estimates.observe_sketches(&sketches, rows);
     }
 
     /// Confines each key of a whole input to its span. A year is a small part of a calendar, but it
     /// can be a large part of the days that another table refers to.
     pub(crate) fn observe_spans(&mut self, id: ExchangeId) {
-        let Exchange { size: observed, ref sketches, .. } = *self.facts.exchange(id);
+        let Exchange { size: observed, ref sketches, .. } = *self.estimates.exchange(id);
         for Sketch { column, span, distinct, .. } in sketches.clone() {
             let room = span.room();
-            let believed = self.facts.domain(column, observed.rows.0 as f64).distinct;
+            let believed = self.estimates.domain(column, observed.rows.0 as f64).distinct;
             // Long texts can share an ordinal, and then their span has too little room for them.
             if believed < room * self.settings.divergence_threshold
                 || 2.0 * room < distinct.estimate()
             {
                 continue;
             }
-            self.facts.narrow(column, room);
-            let name = &self.facts.columns[column.index()].name;
+            self.estimates.narrow(column, room);
+            let name = &self.estimates.columns[column.index()].name;
             let reason =
                 format!("{name} lies within {room} neighbouring values, not among {believed:.0}");
             self.surprise.get_or_insert(Trigger { reason, estimated: None, observed }.into());

@@ -3,7 +3,7 @@
 use pivotwell_protocol::{Aggregate, ColumnId, ExprId, Layout, Operator, Side, Size, Value};
 
 use crate::cost::Input;
-use crate::facts::Facts;
+use crate::estimates::Estimates;
 use crate::graph::Graph;
 use crate::plan::{Apply, Awaited, Columns, Filling, Join, Origin, Plan};
 
@@ -40,7 +40,7 @@ pub struct Stored<'a> {
     pub least_bytes: f64,
 }
 
-impl Facts {
+impl Estimates {
     pub fn rows(&self, plan: &Plan) -> f64 {
         match plan {
             Plan::Source(source) => match &source.origin {
@@ -109,7 +109,7 @@ impl Facts {
                 rows * self.expr(*predicate).selectivity.powi(3)
             }
             Operator::Filter(predicate) => rows * self.kept_share(*predicate),
-            Operator::Project(_) | Operator::Window(_) | Operator::Shortlist(_) => rows,
+            Operator::Project(_) | Operator::Window(_) | Operator::TopN(_) => rows,
             Operator::PartialAggregate(aggregate) => {
                 let sets = aggregate.sets.as_ref().map_or(1, |sets| sets.nulled.len()) as f64;
                 let tasks = (rows / ROWS_PER_PARTIAL).ceil().max(1.0);
@@ -223,7 +223,7 @@ impl Facts {
                 let arguments = window.calls.iter().flat_map(|call| read(call.1));
                 besides(arguments.chain(window.partition.iter().copied()).collect())
             }
-            Operator::Shortlist(list) => {
+            Operator::TopN(list) => {
                 let order = list.order.iter().map(|key| key.column);
                 besides(order.chain(list.partition.iter().copied()).collect())
             }

@@ -75,7 +75,10 @@ impl Planner {
             Plan::Awaited(Awaited::LastRound, _) => "Last round".to_owned(),
             Plan::Recursive(_) => "Recursive union".to_owned(),
         };
-        text.line(depth, format_args!("{title}  (estimated rows={:.0})", self.facts.rows(plan)));
+        text.line(
+            depth,
+            format_args!("{title}  (estimated rows={:.0})", self.estimates.rows(plan)),
+        );
         plan.children().into_iter().for_each(|child| self.explain_plan(text, child, depth + 1));
         if let Plan::Recursive(recursive) = plan {
             self.explain_plan(text, &recursive.step, depth + 1);
@@ -89,8 +92,8 @@ impl Planner {
         depth: usize,
         shown: &mut BTreeSet<ExchangeId>,
     ) {
-        let Size { rows, bytes } = self.facts.exchange(id).size;
-        let title = match &self.facts.exchange(id).layout {
+        let Size { rows, bytes } = self.estimates.exchange(id).size;
+        let title = match &self.estimates.exchange(id).layout {
             Layout::Result => "Result".to_owned(),
             Layout::Hashed(by) if !by.is_empty() => format!("Exchange {id} by {}", self.names(by)),
             Layout::Sorted(_) => format!("Exchange {id}, sorted"),
@@ -221,14 +224,14 @@ impl Planner {
         match writer.map(|stage| (stage.joins().last(), &stage.fragment.source)) {
             Some((Some(join), _)) => format!("the output of {}", join.id),
             Some((None, protocol::Source::Scan(scan))) => {
-                format!("the input from {}", self.facts.tables[scan.table.index()].name)
+                format!("the input from {}", self.estimates.tables[scan.table.index()].name)
             }
             _ => format!("exchange {id}"),
         }
     }
 
     fn describe_scan(&self, table: protocol::TableId, filters: &[ExprId]) -> String {
-        let name = &self.facts.tables[table.index()].name;
+        let name = &self.estimates.tables[table.index()].name;
         if filters.is_empty() {
             format!("Scan {name}")
         } else {
@@ -264,7 +267,7 @@ impl Planner {
             format!("{} {equals} {}", self.names(&[key.probe]), self.names(&[key.build]))
         });
         let all: Vec<_> = equalities
-            .chain(residual.iter().map(|&expr| self.facts.expr(expr).text.clone()))
+            .chain(residual.iter().map(|&expr| self.estimates.expr(expr).text.clone()))
             .collect();
         if all.is_empty() { "on true".to_owned() } else { format!("on {}", all.join(" and ")) }
     }
@@ -277,7 +280,9 @@ impl Planner {
             if keys.is_empty() { String::new() } else { format!(" by {}", self.names(keys)) }
         };
         Some(match operator {
-            Operator::Filter(predicate) => format!("Filter {}", self.facts.expr(*predicate).text),
+            Operator::Filter(predicate) => {
+                format!("Filter {}", self.estimates.expr(*predicate).text)
+            }
             Operator::Project(columns) => {
                 let computed = columns.iter().filter_map(|column| {
                     if let Value::Expr(expr) = column.1 { Some(expr) } else { None }
@@ -299,7 +304,7 @@ impl Planner {
             Operator::Window(window) => {
                 format!("Window {}", self.texts(window.calls.iter().map(|call| call.1), ", "))
             }
-            Operator::Shortlist(list) => {
+            Operator::TopN(list) => {
                 format!("Shortlist{}{}", by(&list.partition), first(&Some(list.places)))
             }
             Operator::Sort { keys, fetch } => format!(
@@ -318,13 +323,13 @@ impl Planner {
     pub(crate) fn names(&self, columns: &[ColumnId]) -> String {
         columns
             .iter()
-            .map(|column| self.facts.columns[column.index()].name.as_str())
+            .map(|column| self.estimates.columns[column.index()].name.as_str())
             .collect::<Vec<_>>()
             .join(", ")
     }
 
     pub(crate) fn texts(&self, exprs: impl Iterator<Item = ExprId>, between: &str) -> String {
-        exprs.map(|expr| self.facts.expr(expr).text.as_str()).collect::<Vec<_>>().join(between)
+        exprs.map(|expr| self.estimates.expr(expr).text.as_str()).collect::<Vec<_>>().join(between)
     }
 }
 

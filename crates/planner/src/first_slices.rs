@@ -43,12 +43,12 @@ impl Planner {
         let Plan::Source(Source { origin: Origin::Table(scan), stage: None, .. }) = plan else {
             return None;
         };
-        (!self.facts.is_counted(scan.table) && !scan.extents.is_empty()).then_some(scan)
+        (!self.estimates.is_counted(scan.table) && !scan.extents.is_empty()).then_some(scan)
     }
 
     fn begin_scans_in(&mut self, plan: &mut Plan, needed: &Columns) {
         let Some(scan) = self.waiting_scan(plan) else {
-            let below = self.facts.needed_of_children(plan, needed);
+            let below = self.estimates.needed_of_children(plan, needed);
             let children = plan.children_mut().into_iter().zip(below);
             return children.for_each(|(child, needed)| self.begin_scans_in(child, &needed));
         };

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use pivotwell_protocol::{ColumnId, ExprId, JoinKind, Operator, Side};
 
-use crate::facts::{Domain, Facts};
+use crate::estimates::{Domain, Estimates};
 use crate::legality;
 use crate::plan::{Columns, Join, Plan, other};
 
@@ -17,7 +17,7 @@ use crate::plan::{Columns, Join, Plan, other};
 pub type Set = u128;
 
 pub struct Graph<'a> {
-    pub facts: &'a Facts,
+    pub estimates: &'a Estimates,
     pub inputs: Vec<Input<'a>>,
     pub classes: Vec<Class>,
     pub predicates: Vec<Predicate>,
@@ -90,9 +90,9 @@ pub fn within(part: Set, whole: Set) -> bool {
 }
 
 impl<'a> Graph<'a> {
-    pub fn new(root: &'a Join, facts: &'a Facts) -> Self {
+    pub fn new(root: &'a Join, estimates: &'a Estimates) -> Self {
         let mut graph = Self {
-            facts,
+            estimates,
             inputs: Vec::new(),
             classes: Vec::new(),
             predicates: Vec::new(),
@@ -100,7 +100,7 @@ impl<'a> Graph<'a> {
             corrections: Vec::new(),
             open: 0,
         };
-        if legality::may_move(root, facts) {
+        if legality::may_move(root, estimates) {
             graph.add_join(root, &Columns::new());
         } else {
             let probe = graph.add_input(&root.probe);
@@ -109,7 +109,7 @@ impl<'a> Graph<'a> {
         }
         graph.classes.iter_mut().for_each(|class| cap_doubtful_domains(&mut class.members));
         let pairs: usize = graph.classes.iter().map(|class| class.members.len().pow(2)).sum();
-        if facts.effort.spend(2 * pairs) {
+        if estimates.effort.spend(2 * pairs) {
             graph.corrections = graph.pair_corrections();
         }
         graph
@@ -151,13 +151,13 @@ impl<'a> Graph<'a> {
             Plan::Join(join) => {
                 let far = far_side(join.kind).filter(|_| join.kind != JoinKind::Inner);
                 let added = far.map(|side| &join.columns() - &join.side(other(side)).columns());
-                legality::may_move(join, self.facts)
+                legality::may_move(join, self.estimates)
                     && self.inputs.len() + self.open + 2 <= Set::BITS as usize
                     && added.is_none_or(|added| added.is_disjoint(equated))
             }
             Plan::Apply(apply) => match &apply.operator {
                 Operator::Filter(expr) => {
-                    !self.facts.expr(*expr).volatile && self.opens(&apply.input, equated)
+                    !self.estimates.expr(*expr).volatile && self.opens(&apply.input, equated)
                 }
                 Operator::Project(columns) => {
                     legality::only_selects(columns) && self.opens(&apply.input, equated)
@@ -172,7 +172,7 @@ impl<'a> Graph<'a> {
         self.open += 1;
         let (probe, build) = match far_side(join.kind) {
             None => {
-                self.facts.effort.spend(equated.len() / 4);
+                self.estimates.effort.spend(equated.len() / 4);
                 let mut equated = equated.clone();
                 equated.extend(join.keys.iter().flat_map(|key| [key.probe, key.build]));
                 let probe = self.add(&join.probe, &equated);
@@ -203,9 +203,9 @@ impl<'a> Graph<'a> {
     }
 
     fn add_input(&mut self, plan: &'a Plan) -> Set {
-        let rows = self.facts.rows(plan).max(1.0);
+        let rows = self.estimates.rows(plan).max(1.0);
         let columns = plan.columns();
-        self.facts.effort.spend(10 + columns.len());
+        self.estimates.effort.spend(10 + columns.len());
         self.inputs.push(Input { plan, rows, columns, attachment: None });
         1 << (self.inputs.len() - 1)
     }
@@ -227,28 +227,29 @@ impl<'a> Graph<'a> {
 
     /// The inputs among `below` that must be joined before this condition is tested.
     fn needs(&self, exprs: &[ExprId], keys: &[ColumnId], below: Set) -> Set {
-        let read = exprs.iter().flat_map(|&expr| &self.facts.expr(expr).columns);
+        let read = exprs.iter().flat_map(|&expr| &self.estimates.expr(expr).columns);
         let read: Columns = read.chain(keys).copied().collect();
         let needed = members(below).filter(|&index| {
             let Input { plan, columns, .. } = &self.inputs[index];
-            let guards =
-                |&expr: &ExprId| self.facts.is_guarded_by(expr, || self.facts.scans_of(plan));
+            let guards = |&expr: &ExprId| {
+                self.estimates.is_guarded_by(expr, || self.estimates.scans_of(plan))
+            };
             !columns.is_disjoint(&read) || exprs.iter().any(guards)
         });
         needed.map(|index| 1 << index).reduce(|a, b| a | b).unwrap_or(below)
     }
 
     fn member(&self, column: ColumnId, among: Set) -> Member {
-        self.facts.effort.spend(5 + among.count_ones() as usize / 4);
+        self.estimates.effort.spend(5 + among.count_ones() as usize / 4);
         let owner = members(among).find(|&index| self.inputs[index].columns.contains(&column));
         let input = owner.unwrap_or(among.trailing_zeros() as usize);
-        let domain = self.facts.domain(column, self.inputs[input].rows);
+        let domain = self.estimates.domain(column, self.inputs[input].rows);
         let grouped = self.inputs[input].plan.is_aggregated();
         Member {
             input,
             column,
             domain,
-            present: (1.0 - self.facts.null_share(column)).max(1e-3),
+            present: (1.0 - self.estimates.null_share(column)).max(1e-3),
             grouped,
         }
     }
@@ -278,7 +279,7 @@ impl<'a> Graph<'a> {
         pairs.iter_mut().for_each(|pair| cap_doubtful_domains(pair));
         let selectivity: f64 = pairs.iter().map(|pair| class_selectivity(pair.iter())).product();
         let residual: f64 =
-            join.residual.iter().map(|&expr| self.facts.expr(expr).selectivity).product();
+            join.residual.iter().map(|&expr| self.estimates.expr(expr).selectivity).product();
         let matches = rows * selectivity * self.pair_correction(&pairs) * residual;
         let overlap =
             pairs.iter().map(|[near, far]| (far.domain.distinct / near.domain.distinct).min(1.0));
@@ -294,7 +295,7 @@ impl<'a> Graph<'a> {
             JoinKind::Anti(_) => (1.0 - matched).max(0.2),
             JoinKind::Mark(..) => 1.0,
         };
-        factor * self.facts.join_corrections.get(&join.id).unwrap_or(&1.0)
+        factor * self.estimates.join_corrections.get(&join.id).unwrap_or(&1.0)
     }
 
     fn pair_corrections(&self) -> Vec<(usize, usize, f64)> {
@@ -317,9 +318,9 @@ impl<'a> Graph<'a> {
         let values = |[a, b]: &[Member; 2]| a.domain.distinct.max(b.domain.distinct);
         let mut factor = 1.0;
         if let [pair @ [a, b]] = pairs {
-            let share_in_b = |hash| self.facts.heavy(b.column).iter().find(|hot| hot.0 == hash);
+            let share_in_b = |hash| self.estimates.heavy(b.column).iter().find(|hot| hot.0 == hash);
             let both = self
-                .facts
+                .estimates
                 .heavy(a.column)
                 .iter()
                 .filter_map(|hot| Some(hot.1 * share_in_b(hot.0)?.1));
@@ -337,14 +338,14 @@ impl<'a> Graph<'a> {
             factor = (pairs.iter().map(values).product::<f64>() / most).max(1.0);
         }
         let learned = |[a, b]: &[Member; 2]| {
-            self.facts.corrections.get(&(a.column.min(b.column), a.column.max(b.column)))
+            self.estimates.corrections.get(&(a.column.min(b.column), a.column.max(b.column)))
         };
         factor * pairs.iter().filter_map(learned).product::<f64>()
     }
 
     /// Columns that only a join has brought together are as independent as they were before it.
     fn is_one_key(&self, pairs: &[[Member; 2]], side: usize) -> bool {
-        let scan = |pair: &[Member; 2]| self.facts.scan_of(pair[side].column);
+        let scan = |pair: &[Member; 2]| self.estimates.scan_of(pair[side].column);
         pairs[0][side].grouped || pairs.iter().all(|pair| scan(pair) == scan(&pairs[0]))
     }
 
@@ -362,7 +363,7 @@ impl<'a> Graph<'a> {
     pub fn doubt(&self, set: Set) -> f64 {
         let of_class = |class: &Class| {
             let joined = || class.members.iter().filter(|it| set & 1 << it.input != 0);
-            let fewest = joined().map(|it| self.facts.fewest_values(it.column, it.domain));
+            let fewest = joined().map(|it| self.estimates.fewest_values(it.column, it.domain));
             joined().map(|it| it.domain.distinct).fold(1.0, f64::max) / fewest.fold(1.0, f64::max)
         };
         self.classes.iter().filter(|it| (it.inputs & set).count_ones() > 1).map(of_class).product()
@@ -373,7 +374,7 @@ impl<'a> Graph<'a> {
             return self.inputs[set.trailing_zeros() as usize].rows;
         }
         let looked_at = corrections.len() + self.classes.len() + self.predicates.len();
-        self.facts.effort.spend(
+        self.estimates.effort.spend(
             5 + set.count_ones() as usize * (1 + looked_at / 64)
                 + self.classes.len() * self.inputs.len() / 16,
         );
@@ -397,7 +398,7 @@ impl<'a> Graph<'a> {
             // What would leave less than a row of its own inputs must not shrink all that joins them.
             let pairs: f64 =
                 members(predicate.needs).map(|index| self.inputs[index].rows).product();
-            log_rows += self.facts.expr(predicate.expr).selectivity.max(1.0 / pairs).ln();
+            log_rows += self.estimates.expr(predicate.expr).selectivity.max(1.0 / pairs).ln();
         }
         log_rows.exp().clamp(1.0, 1e30)
     }

@@ -22,7 +22,7 @@ use pivotwell_protocol::{
 
 use self::demand::{CHEAP_WORK, Demand, awaits_filter};
 use crate::adapt::{self, Gate};
-use crate::facts::Facts;
+use crate::estimates::Estimates;
 use crate::forecast::{Flow, Forecast};
 use crate::legality;
 use crate::pipeline::{Cut, Pipeline};
@@ -75,7 +75,7 @@ impl Planner {
                 {
                     return Vec::new();
                 }
-                return vec![Pipeline::new(source, demand.needed, &self.facts)];
+                return vec![Pipeline::new(source, demand.needed, &self.estimates)];
             }
             Plan::Union(inputs) => {
                 let mut pipelines = Vec::new();
@@ -91,7 +91,7 @@ impl Planner {
                 let passed = |&column| legality::filter_column_below(&apply.operator, column);
                 let below = Demand {
                     awaited: &demand.awaited.iter().filter_map(passed).collect(),
-                    needed: &self.facts.needed_by(&apply.operator, demand.needed),
+                    needed: &self.estimates.needed_by(&apply.operator, demand.needed),
                     decisive: demand.decisive && apply.needs.is_none(),
                     ..demand
                 };
@@ -104,7 +104,7 @@ impl Planner {
                     pipelines.clear();
                 }
                 pipelines.iter_mut().for_each(|pipeline| {
-                    pipeline.apply(&apply.operator, demand.needed, &self.facts)
+                    pipeline.apply(&apply.operator, demand.needed, &self.estimates)
                 });
                 return pipelines;
             }
@@ -131,9 +131,9 @@ impl Planner {
         let Plan::Join(join) = plan else { return Vec::new() };
         let undecided = !join.history.weighed && join.build.sealed_parts().is_some();
         let built = self.prepare_build(join, demand);
-        let needed = &self.facts.needed_of(join, Side::Probe, demand.needed);
-        let may_spare_work =
-            !join.history.build_ruled_out || adapt::may_yet_filter(&self.facts, &self.costs, join);
+        let needed = &self.estimates.needed_of(join, Side::Probe, demand.needed);
+        let may_spare_work = !join.history.build_ruled_out
+            || adapt::may_yet_filter(&self.estimates, &self.costs, join);
         let holds = !built && may_spare_work && self.holds_back(join.id);
         let filtering =
             join.keys.iter().filter(|key| holds && legality::may_filter_probe(join, key));
@@ -178,7 +178,7 @@ impl Planner {
             *plan = self.with_marks(join, demand.needed);
             return self.prepare(plan, demand);
         }
-        let fanout = self.facts.join_rows(join) / self.facts.rows(&join.probe).max(1.0);
+        let fanout = self.estimates.join_rows(join) / self.estimates.rows(&join.probe).max(1.0);
         for pipeline in &mut pipelines {
             if join.role == Role::Hot {
                 pipeline.cut = Cut::HotBuckets;
@@ -187,7 +187,7 @@ impl Planner {
                 pipeline.source.fan_out.get_or_insert(0.0);
             }
             let step = self.join_step(join, &pipeline.columns, demand.needed);
-            pipeline.join(step, fanout, &self.facts);
+            pipeline.join(step, fanout, &self.estimates);
         }
         pipelines
     }
@@ -204,14 +204,14 @@ impl Planner {
     /// Whether the build side is sealed as the join's strategy needs it.
     fn prepare_build(&mut self, join: &mut Join, demand: Demand<'_>) -> bool {
         let sealed = join.build.sealed_parts().unwrap_or_default();
-        if let Some(Layout::Hashed(by)) = self.facts.parts_layout(&sealed) {
+        if let Some(Layout::Hashed(by)) = self.estimates.parts_layout(&sealed) {
             join.order_keys(by);
         }
         let layout = &Layout::Hashed(join.key_columns(Side::Build));
         let decided = join.history.weighed || !legality::may_change_strategy(join);
         let strict = join.strategy == Strategy::Shuffle && decided;
         let storage = Storage { layout, strict, reader: None };
-        let needed = &self.facts.needed_of(join, Side::Build, demand.needed);
+        let needed = &self.estimates.needed_of(join, Side::Build, demand.needed);
         let keys = &demand.and_keys(join, Side::Build);
         self.store(&mut join.build, storage, Demand { needed, keys, decisive: true, ..demand })
     }
@@ -220,7 +220,8 @@ impl Planner {
     fn store(&mut self, plan: &mut Plan, storage: Storage<'_>, demand: Demand<'_>) -> bool {
         let stored = |planner: &Self, branch: &Plan| {
             let fits = |part: &Blocks| {
-                !storage.strict || planner.facts.exchange(part.exchange).layout == *storage.layout
+                !storage.strict
+                    || planner.estimates.exchange(part.exchange).layout == *storage.layout
             };
             branch.sealed_parts().is_some_and(|parts| parts.iter().all(fits))
         };
@@ -245,8 +246,8 @@ impl Planner {
             let input = Plan::union(ready);
             let columns: Vec<_> = input.columns().intersection(demand.needed).copied().collect();
             let mut filling = self.new_filling(input, storage.layout.clone(), columns);
-            let enough = storage.reader.and_then(|reader| enough_for(reader, &self.facts));
-            let exchange = self.facts.exchange_mut(filling.exchange);
+            let enough = storage.reader.and_then(|reader| enough_for(reader, &self.estimates));
+            let exchange = self.estimates.exchange_mut(filling.exchange);
             exchange.enough = enough;
             exchange.has_one_reader = storage.reader.is_some();
             filling.sketched = demand.keys.clone();
@@ -263,9 +264,9 @@ impl Planner {
         layout: Layout,
         columns: Vec<ColumnId>,
     ) -> Filling {
-        let expected = self.facts.size(self.facts.rows(&input), &columns);
-        let exchange = self.facts.add_exchange(layout, expected);
-        self.facts.exchange_mut(exchange).scans = self.facts.scans_of(&input);
+        let expected = self.estimates.size(self.estimates.rows(&input), &columns);
+        let exchange = self.estimates.add_exchange(layout, expected);
+        self.estimates.exchange_mut(exchange).scans = self.estimates.scans_of(&input);
         let may_give_up = !input.joins().is_empty() && legality::may_begin_again(&input);
         let whole = may_give_up.then(|| Arc::new(input.clone()));
         Filling { exchange, input: Some(input), whole, columns, sketched: Columns::new() }
@@ -274,7 +275,7 @@ impl Planner {
     pub(crate) fn fill(&mut self, filling: &mut Filling, held_back: bool) {
         let Some(input) = &mut filling.input else { return };
         let needed = &filling.columns.iter().copied().collect();
-        let layout = self.facts.exchange(filling.exchange).layout.clone();
+        let layout = self.estimates.exchange(filling.exchange).layout.clone();
         let keys = filling.columns.iter().filter(|column| filling.sketched.contains(column));
         let sketch =
             keys.copied().filter(|_| self.settings.adaptive && matches!(layout, Layout::Hashed(_)));
@@ -301,14 +302,14 @@ impl Planner {
             }
             let mut fragment = pipeline.fragment(sink.clone());
             if self.costs.adaptive {
-                fragment.multiways = multiway::runs(&fragment.steps, &self.facts);
+                fragment.multiways = multiway::runs(&fragment.steps, &self.estimates);
             }
             let at_least = match &mut self.chaos {
                 Some(chaos) => chaos.slices(),
                 None => adapt::fewest_slices(&pipeline.source, &self.costs),
             };
             let portions = Slicer {
-                facts: &self.facts,
+                estimates: &self.estimates,
                 costs: &self.costs,
                 pipeline: &pipeline,
                 fragment: &fragment,
@@ -329,7 +330,7 @@ impl Planner {
         fragment: protocol::Fragment,
         portions: Vec<Portion>,
     ) -> StageId {
-        if let Err(error) = legality::check(&fragment, pipeline.cut, &self.facts) {
+        if let Err(error) = legality::check(&fragment, pipeline.cut, &self.estimates) {
             self.commands.push(Command::Fail(error));
         }
         let (id, fragment) = (StageId(self.stages.len() as u32), Arc::new(fragment));
@@ -344,17 +345,17 @@ impl Planner {
             version: self.version,
             fragment: fragment.clone(),
             slices: portions.iter().map(Portion::planned).collect(),
-            usual: pipeline.usual_time(&portions, &self.facts),
+            usual: pipeline.usual_time(&portions, &self.estimates),
             ordered: pipeline.cut == Cut::Keys,
             repeatable: pipeline.repeatable,
             steady_marks: fragment.sink.layout == Layout::Result
                 && pipeline.writes_marks()
                 && !pipeline.marks_vary,
             owns_source: matches!(&pipeline.source.origin, Origin::Sealed { parts, .. }
-                if parts.iter().all(|part| self.facts.exchange(part.exchange).has_one_reader)),
+                if parts.iter().all(|part| self.estimates.exchange(part.exchange).has_one_reader)),
             relay: None,
         };
-        let written = self.facts.exchange_mut(fragment.sink.exchange);
+        let written = self.estimates.exchange_mut(fragment.sink.exchange);
         written.repeatable &= stage.repeatable;
         written.is_partial |= pipeline.is_partial;
         let may_gain_rows = !stage.repeatable && pipeline.writes_marks();
@@ -368,7 +369,7 @@ impl Planner {
             Flow::estimated(rows.iter().sum(), pipeline.source_rows, &pipeline.fanouts, written);
         self.relay_inputs(&mut stage, pipeline);
         for marks in fragment.joins().filter_map(|join| join.marks.as_ref()) {
-            let marks = self.facts.exchange_mut(marks.exchange);
+            let marks = self.estimates.exchange_mut(marks.exchange);
             marks.repeatable &= !pipeline.marks_vary;
             marks.may_gain_rows |= pipeline.marks_vary;
         }
@@ -399,19 +400,19 @@ impl Planner {
     }
 
     pub(crate) fn hand_over(&mut self, stage: Stage) {
-        if let Err(error) = legality::check_slices(&stage, &self.facts) {
+        if let Err(error) = legality::check_slices(&stage, &self.estimates) {
             self.commands.push(Command::Fail(error));
         }
         self.commands.push(Command::Launch(stage));
     }
 }
 
-fn enough_for(operator: &Operator, facts: &Facts) -> Option<Rows> {
+fn enough_for(operator: &Operator, estimates: &Estimates) -> Option<Rows> {
     match operator {
         Operator::Limit { skip, fetch } => fetch.map(|fetch| Rows(fetch.saturating_add(*skip))),
         // No row that is still to come could be sorted before those that have.
         Operator::Sort { keys, fetch }
-            if keys.first().is_some_and(|key| facts.round_numbers.contains(&key.column)) =>
+            if keys.first().is_some_and(|key| estimates.round_numbers.contains(&key.column)) =>
         {
             fetch.map(Rows)
         }

@@ -13,7 +13,7 @@ use pivotwell_protocol::{
     Step, Strategy, Value,
 };
 
-use crate::facts::Facts;
+use crate::estimates::Estimates;
 use crate::pipeline::Cut;
 use crate::plan::{Awaited, Join, Origin, Plan, Role};
 use crate::stage::Stage;
@@ -24,25 +24,25 @@ pub fn is_plain(join: &Join) -> bool {
 }
 
 /// Whether equal rows share their fate in the join, so that one mark can stand for them all.
-pub fn may_mark(join: &Join, facts: &Facts) -> bool {
-    join.residual.iter().all(|&expr| !facts.expr(expr).volatile)
+pub fn may_mark(join: &Join, estimates: &Estimates) -> bool {
+    join.residual.iter().all(|&expr| !estimates.expr(expr).volatile)
 }
 
 /// Whether several tasks may each see the same build rows, as of a broadcast or of a hot bucket.
-pub fn may_replicate_build(join: &Join, facts: &Facts) -> bool {
-    !join.kind.preserves(Side::Build) || may_mark(join, facts)
+pub fn may_replicate_build(join: &Join, estimates: &Estimates) -> bool {
+    !join.kind.preserves(Side::Build) || may_mark(join, estimates)
 }
 
 /// Whether the join's sides may change places. Marks are about one side, and stay with it. A
 /// preserved side that cannot be marked stays the probe side, where each row is decided by itself.
-pub fn may_flip(join: &Join, facts: &Facts) -> bool {
+pub fn may_flip(join: &Join, estimates: &Estimates) -> bool {
     is_plain(join)
-        && (matches!(join.kind, JoinKind::Inner | JoinKind::Full) || may_mark(join, facts))
+        && (matches!(join.kind, JoinKind::Inner | JoinKind::Full) || may_mark(join, estimates))
 }
 
 /// Whether the join may change places with its neighbours.
-pub fn may_move(join: &Join, facts: &Facts) -> bool {
-    is_plain(join) && join.kind != JoinKind::Full && may_mark(join, facts)
+pub fn may_move(join: &Join, estimates: &Estimates) -> bool {
+    is_plain(join) && join.kind != JoinKind::Full && may_mark(join, estimates)
 }
 
 /// Whether the join's strategy may change. The parts of a split join are shuffles for good.
@@ -66,8 +66,8 @@ pub fn may_begin_again(plan: &Plan) -> bool {
 }
 
 /// Whether two copies of `plan` could run side by side, and would yield the same rows.
-pub fn may_repeat(plan: &Plan, facts: &Facts) -> bool {
-    let steady = |exprs: &[ExprId]| exprs.iter().all(|&expr| !facts.expr(expr).volatile);
+pub fn may_repeat(plan: &Plan, estimates: &Estimates) -> bool {
+    let steady = |exprs: &[ExprId]| exprs.iter().all(|&expr| !estimates.expr(expr).volatile);
     let repeats = |node: &Plan| match node {
         Plan::Source(source) => match &source.origin {
             Origin::Table(scan) => steady(&scan.filters),
@@ -126,14 +126,14 @@ pub fn filter_column_below(operator: &Operator, column: ColumnId) -> Option<Colu
         }
         // A partition that loses any row is one that the join drops whole.
         Operator::Window(window) => window.partition.contains(&column).then_some(column),
-        Operator::Shortlist(list) => list.partition.contains(&column).then_some(column),
+        Operator::TopN(list) => list.partition.contains(&column).then_some(column),
         Operator::Sort { .. } | Operator::Limit { .. } | Operator::Unnest { .. } => None,
     }
 }
 
 /// Whether some row of its input can make `operator` raise an error.
-pub fn can_fail(operator: &Operator, facts: &Facts) -> bool {
-    let fallible = |expr: ExprId| facts.expr(expr).fallible;
+pub fn can_fail(operator: &Operator, estimates: &Estimates) -> bool {
+    let fallible = |expr: ExprId| estimates.expr(expr).fallible;
     match operator {
         Operator::Filter(expr) => fallible(*expr),
         Operator::Project(columns) => {
@@ -142,7 +142,7 @@ pub fn can_fail(operator: &Operator, facts: &Facts) -> bool {
         Operator::PartialAggregate(aggregate) => aggregate.calls.iter().any(|it| fallible(it.call)),
         Operator::Window(window) => window.calls.iter().any(|call| fallible(call.1)),
         Operator::FinalAggregate(_)
-        | Operator::Shortlist(_)
+        | Operator::TopN(_)
         | Operator::Sort { .. }
         | Operator::Limit { .. }
         | Operator::Unnest { .. } => false,
@@ -168,7 +168,7 @@ pub fn yields_without_input(operator: &Operator) -> bool {
 }
 
 /// Refuses a fragment that, cut in this way, could decide a row twice or miss its matches.
-pub fn check(fragment: &Fragment, cut: Cut, facts: &Facts) -> Result<()> {
+pub fn check(fragment: &Fragment, cut: Cut, estimates: &Estimates) -> Result<()> {
     for step in &fragment.steps {
         let legal = match step {
             Step::Join(join) => {
@@ -177,7 +177,7 @@ pub fn check(fragment: &Fragment, cut: Cut, facts: &Facts) -> Result<()> {
                 let decides_build = join.kind.preserves(Side::Build) && join.marks.is_none();
                 let finds_matches =
                     join.build.broadcast.is_some() || !matches!(cut, Cut::Anywhere | Cut::Keys);
-                let draws = join.residual.iter().any(|&expr| facts.expr(expr).volatile);
+                let draws = join.residual.iter().any(|&expr| estimates.expr(expr).volatile);
                 finds_matches && (sees_all || !decides_build) && !(draws && join.marks.is_some())
             }
             Step::Apply(Operator::FinalAggregate(_) | Operator::Window(_)) => {
@@ -193,11 +193,11 @@ pub fn check(fragment: &Fragment, cut: Cut, facts: &Facts) -> Result<()> {
 }
 
 /// Refuses slices that would cover their input only until some of it is computed again.
-pub fn check_slices(stage: &Stage, facts: &Facts) -> Result<()> {
+pub fn check_slices(stage: &Stage, estimates: &Estimates) -> Result<()> {
     let cuts_groups = |piece: &Piece| {
         matches!(piece, Piece::Blocks(blocks)
             if matches!(blocks.selection, Selection::Shares { .. })
-                && facts.exchange(blocks.exchange).is_partial)
+                && estimates.exchange(blocks.exchange).is_partial)
     };
     match stage.slices.iter().flat_map(|planned| &planned.slice.pieces).any(cuts_groups) {
         true => Err(Error::internal("partial groups cannot be divided by their states")),

@@ -1,4 +1,4 @@
-//! Decides what runs and how, and decides again as the facts come in.
+//! Decides what runs and how, and decides again as the estimates come in.
 //!
 //! One invariant carries the whole design: **the plan is always a relational expression for
 //! exactly the work that remains.** Progress rewrites it. A sealed subtree becomes a leaf, and a
@@ -12,8 +12,8 @@ mod checkpoint;
 mod cost;
 mod effort;
 mod estimate;
+mod estimates;
 mod explain;
-mod facts;
 mod first_slices;
 mod forecast;
 mod graph;

@@ -82,10 +82,12 @@ impl<'a> Search<'a> {
                     if attachment.join.keys.is_empty() { 0 } else { attachment.needs };
             }
         }
-        let payloads =
-            graph.inputs.iter().map(|input| graph.facts.width(input.columns.intersection(needed)));
+        let payloads = graph
+            .inputs
+            .iter()
+            .map(|input| graph.estimates.width(input.columns.intersection(needed)));
         let written = graph.inputs.iter().map(|input| {
-            let stored = graph.facts.stored(input.plan, input.rows);
+            let stored = graph.estimates.stored(input.plan, input.rows);
             (stored, hashed_to_meet(graph, input, stored.layout))
         });
         Self {
@@ -195,7 +197,7 @@ impl<'a> Search<'a> {
             if !self.can_stand(set) {
                 continue;
             }
-            if !self.graph.facts.effort.spend((1 << choice.count_ones()) / 2) {
+            if !self.graph.estimates.effort.spend((1 << choice.count_ones()) / 2) {
                 return None;
             }
             let whole = self.describe(set);
@@ -233,7 +235,7 @@ impl<'a> Search<'a> {
         tree: &mut Tree,
         bias: &dyn Fn(Set, Set) -> f64,
     ) -> Option<()> {
-        if !self.graph.facts.effort.spend(parts.len().pow(2)) {
+        if !self.graph.estimates.effort.spend(parts.len().pow(2)) {
             return None;
         }
         let pairs = || parts.iter().flat_map(|a| parts.iter().map(move |b| (*a, *b)));
@@ -242,7 +244,7 @@ impl<'a> Search<'a> {
         };
         let any_keyed = pairs().filter(possible).any(|(a, b)| keyed(&a, &b));
         let candidates = pairs().filter(possible).filter(|(a, b)| keyed(a, b) || !any_keyed);
-        let candidates = candidates.take_while(|_| !self.graph.facts.effort.is_spent());
+        let candidates = candidates.take_while(|_| !self.graph.estimates.effort.is_spent());
         let (_, joined, probe, build) = candidates
             .map(|(probe, build)| {
                 let joined = self.join(&self.describe(probe.set | build.set), &probe, &build).1;
@@ -268,7 +270,7 @@ impl<'a> Search<'a> {
         let crossing = |inputs: Set| inputs & set != 0 && !within(inputs, set);
         let keys = self.graph.classes.iter().filter(|class| crossing(class.inputs));
         let keys =
-            keys.map(|class| self.graph.facts.width([&class.members[0].column]).max(KEY_WIDTH));
+            keys.map(|class| self.graph.estimates.width([&class.members[0].column]).max(KEY_WIDTH));
         let open =
             self.graph.predicates.iter().filter(|predicate| crossing(predicate.needs)).count()
                 + members(self.attached)

@@ -42,7 +42,7 @@ struct Version {
 impl Versions {
     /// Call it before the planner starts, and with each of its answers.
     pub fn observe(&mut self, planner: &Planner, commands: &[Command]) {
-        planner.facts.effort.limit();
+        planner.estimates.effort.limit();
         self.result = planner.result;
         self.discarded.extend(commands.iter().filter_map(|command| match command {
             Command::Discard(exchange) => Some(*exchange),
@@ -84,7 +84,7 @@ impl Planner {
         let verb = if *sink == Layout::Discarded { "sample" } else { "scan" };
         let mut parts = Vec::new();
         if let Source::Scan(scan) = &stage.fragment.source {
-            parts.push(format!("{verb} {}", self.facts.tables[scan.table.index()].name));
+            parts.push(format!("{verb} {}", self.estimates.tables[scan.table.index()].name));
         }
         let joins: Vec<_> = stage.joins().map(|join| join.id.to_string()).collect();
         if !joins.is_empty() {

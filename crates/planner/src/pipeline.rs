@@ -10,7 +10,7 @@ use pivotwell_protocol::{
     Value,
 };
 
-use crate::facts::Facts;
+use crate::estimates::Estimates;
 use crate::plan::{Columns, Origin, Source};
 use crate::slicing::{Portion, fits_one_order, rows_of};
 use crate::{cost, legality};
@@ -66,20 +66,20 @@ pub struct Pipeline {
 }
 
 impl Pipeline {
-    pub fn new(source: &Source, needed: &Columns, facts: &Facts) -> Self {
+    pub fn new(source: &Source, needed: &Columns, estimates: &Estimates) -> Self {
         let (all, input_rows, source_rows, layout, skewed) = match &source.origin {
             Origin::Table(scan) => {
                 let input = scan.extents.iter().map(|extent| extent.len() as f64).sum::<f64>();
-                let known = &facts.scans[scan.id.0];
+                let known = &estimates.scans[scan.id.0];
                 let passing = input * known.selectivity * known.runtime_selectivity;
                 (scan.fields.iter().map(|field| field.1).collect(), input, passing, None, false)
             }
             Origin::Sealed { parts, columns } => {
-                let rows = facts.parts_size(parts).rows.0 as f64;
+                let rows = estimates.parts_size(parts).rows.0 as f64;
                 let stands_out =
                     |size: &protocol::Size| size.rows.0 as f64 > (rows / 32.0).max(FEW_ROWS);
-                let skewed = facts.hot_buckets(parts).values().any(stands_out);
-                (columns.clone(), rows, rows, facts.parts_layout(parts).cloned(), skewed)
+                let skewed = estimates.hot_buckets(parts).values().any(stands_out);
+                (columns.clone(), rows, rows, estimates.parts_layout(parts).cloned(), skewed)
             }
         };
         let source_columns: Vec<_> =
@@ -92,17 +92,17 @@ impl Pipeline {
             input_rows,
             source_rows,
             fanouts: Vec::new(),
-            work: cost::scan(1.0, facts.width(&source_columns)),
+            work: cost::scan(1.0, estimates.width(&source_columns)),
             flow: source_rows / input_rows.max(1.0),
             columns: source_columns.iter().copied().collect(),
             repeatable: !matches!(&source.origin, Origin::Table(scan)
-                if scan.filters.iter().any(|&expr| facts.expr(expr).volatile)),
+                if scan.filters.iter().any(|&expr| estimates.expr(expr).volatile)),
             marks_vary: false,
             count_varies: false,
             reads_unrepeatable: matches!(&source.origin, Origin::Sealed { parts, .. }
-                if parts.iter().any(|part| !facts.exchange(part.exchange).repeatable)),
+                if parts.iter().any(|part| !estimates.exchange(part.exchange).repeatable)),
             is_partial: matches!(&source.origin, Origin::Sealed { parts, .. }
-                if parts.iter().any(|part| facts.exchange(part.exchange).is_partial)),
+                if parts.iter().any(|part| estimates.exchange(part.exchange).is_partial)),
             source_columns,
             layout,
             skewed,
@@ -112,18 +112,18 @@ impl Pipeline {
     }
 
     /// The part of [`Self::work`] that is spent on every input row, whether or not it passes.
-    pub fn reading(&self, facts: &Facts) -> f64 {
-        cost::scan(1.0, facts.width(&self.source_columns))
+    pub fn reading(&self, estimates: &Estimates) -> f64 {
+        cost::scan(1.0, estimates.width(&self.source_columns))
     }
 
     /// The estimated time of one of the `portions` that its source is cut into.
-    pub fn usual_time(&self, portions: &[Portion], facts: &Facts) -> Duration {
+    pub fn usual_time(&self, portions: &[Portion], estimates: &Estimates) -> Duration {
         let rows: f64 = portions.iter().map(|it| it.rows).sum();
         let read = match self.source.origin {
             Origin::Table(_) => rows_of(portions.iter().flat_map(|it| &it.extents)) as f64,
             Origin::Sealed { .. } => rows,
         };
-        let work = rows * self.work - (rows - read) * self.reading(facts);
+        let work = rows * self.work - (rows - read) * self.reading(estimates);
         Duration::from_nanos((work / portions.len() as f64).min(cost::LARGEST_TASK) as u64)
     }
 
@@ -173,8 +173,8 @@ impl Pipeline {
         aligned
     }
 
-    pub fn apply(&mut self, operator: &Operator, needed: &Columns, facts: &Facts) {
-        let volatile = |expr: ExprId| facts.expr(expr).volatile;
+    pub fn apply(&mut self, operator: &Operator, needed: &Columns, estimates: &Estimates) {
+        let volatile = |expr: ExprId| estimates.expr(expr).volatile;
         // A join yields only the columns that are needed of it, so this would drop none.
         if matches!((operator, self.steps.last()), (Operator::Project(columns), Some(Step::Join(_)))
             if legality::only_selects(columns))
@@ -190,7 +190,7 @@ impl Pipeline {
             };
         match &mut operator {
             Operator::Filter(predicate) => {
-                self.flow *= facts.expr(*predicate).selectivity;
+                self.flow *= estimates.expr(*predicate).selectivity;
                 self.repeatable &= !volatile(*predicate);
             }
             Operator::Project(columns) => {
@@ -221,10 +221,11 @@ impl Pipeline {
                 self.repeatable &= !window.calls.iter().any(|call| volatile(call.1));
                 self.columns.extend(window.calls.iter().map(|call| call.0));
             }
-            Operator::Shortlist(_) => {}
+            Operator::TopN(_) => {}
             Operator::Sort { fetch, .. } => self.repeatable &= fetch.is_none(),
             // One that is never reached chooses no rows, so they are the same each time.
-            Operator::Limit { skip: 0, fetch: Some(fetch) } if self.has_fewer(*fetch, facts) => {}
+            Operator::Limit { skip: 0, fetch: Some(fetch) }
+                if self.has_fewer(*fetch, estimates) => {}
             // A task that a limit ends early leaves its marks incomplete, so its rows must be the
             // last that are needed. Those that might not come back if they were lost cannot be that.
             Operator::Limit { .. }
@@ -248,7 +249,7 @@ impl Pipeline {
     }
 
     /// Whether fewer than so many rows can flow, by counts that will not change.
-    fn has_fewer(&self, rows: u64, facts: &Facts) -> bool {
+    fn has_fewer(&self, rows: u64, estimates: &Estimates) -> bool {
         let adds_none = |step: &Step| {
             use Operator::{Filter, Limit, Project};
             matches!(step, Step::Apply(Filter(_) | Project(_) | Limit { .. }))
@@ -258,19 +259,20 @@ impl Pipeline {
                 scan.extents.iter().all(|extent| extent.rows.file.nominal_rows.is_none())
                     && rows_of(&*scan.extents) < rows
             }
-            Origin::Sealed { parts, .. } => facts.parts_bound(parts).rows.0 < rows,
+            Origin::Sealed { parts, .. } => estimates.parts_bound(parts).rows.0 < rows,
         };
         let is_steady = self.repeatable && !self.reads_unrepeatable && !self.is_partial;
         is_steady && self.steps.iter().all(adds_none) && is_short()
     }
 
-    pub fn join(&mut self, join: protocol::Join, fanout: f64, facts: &Facts) {
+    pub fn join(&mut self, join: protocol::Join, fanout: f64, estimates: &Estimates) {
         self.follow_layout(&join);
         let tried = if join.keys.is_empty() { join.build.size.rows.0 as f64 } else { fanout };
-        self.work += self.flow * (5.0 + tried + cost::gather(fanout, facts.width(&join.output)));
+        self.work +=
+            self.flow * (5.0 + tried + cost::gather(fanout, estimates.width(&join.output)));
         self.flow *= fanout;
         self.few = false;
-        self.repeatable &= !join.residual.iter().any(|&expr| facts.expr(expr).volatile);
+        self.repeatable &= !join.residual.iter().any(|&expr| estimates.expr(expr).volatile);
         self.marks_vary |= join.marks.is_some() && !self.repeatable;
         self.columns = join.output.iter().copied().collect();
         self.fanouts.push(fanout);

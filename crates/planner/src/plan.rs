@@ -366,7 +366,7 @@ impl Apply {
     fn add_columns(&self, to: &mut Vec<ColumnId>) {
         match &self.operator {
             Operator::Filter(_)
-            | Operator::Shortlist(_)
+            | Operator::TopN(_)
             | Operator::Sort { .. }
             | Operator::Limit { .. } => self.input.add_columns(to),
             Operator::Project(columns) => to.extend(columns.iter().map(|column| column.0)),

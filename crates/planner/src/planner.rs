@@ -12,7 +12,7 @@ use pivotwell_protocol::{
 use crate::adapt::{self, Allowance, Chaos, Gate, Review};
 use crate::checkpoint::{ROWS_TO_JUDGE, Surprise, Trigger};
 use crate::cost::{Capacity, Costs};
-use crate::facts::Facts;
+use crate::estimates::Estimates;
 use crate::legality;
 use crate::plan::{Columns, Filling, History, Join, Plan};
 use crate::query::Query;
@@ -39,7 +39,7 @@ pub enum Command {
 pub struct Planner {
     pub(crate) settings: Settings,
     pub(crate) costs: Costs,
-    pub(crate) facts: Facts,
+    pub(crate) estimates: Estimates,
     /// The shared subplans, and last the result's.
     pub(crate) plans: Vec<Plan>,
     /// The plans of version 1, in case the query has to start over.
@@ -81,12 +81,15 @@ pub struct Planner {
 impl Planner {
     /// Makes plan version 1, from the catalog alone.
     pub fn new(query: Query, settings: Settings, capacity: Capacity) -> Self {
-        let mut facts = Facts::new(query.columns, query.exprs, query.tables);
-        facts.filing = query.filing;
-        facts.effort.open_account(capacity);
+        let mut estimates = Estimates::new(query.columns, query.exprs, query.tables);
+        estimates.filing = query.filing;
+        estimates.effort.open_account(capacity);
         let mut next_join = JoinId(1);
-        let mut translator =
-            Translator { facts: &mut facts, next_join: &mut next_join, padded: Columns::new() };
+        let mut translator = Translator {
+            estimates: &mut estimates,
+            next_join: &mut next_join,
+            padded: Columns::new(),
+        };
         let mut plans: Vec<_> =
             query.shared.into_iter().map(|shared| translator.plan(shared)).collect();
         plans.push(translator.result(query.root));
@@ -95,7 +98,7 @@ impl Planner {
             chaos: Chaos::new(&settings),
             shared_wanted: vec![None; plans.len() - 1],
             settings,
-            facts,
+            estimates,
             plans,
             first_plans: Vec::new(),
             output: query.output,
@@ -140,7 +143,7 @@ impl Planner {
 
     /// Puts each join graph in its cheapest order, from the top down.
     fn order_joins(&mut self) {
-        let mut review = Review::new(Trigger::default(), &self.plans, &self.facts);
+        let mut review = Review::new(Trigger::default(), &self.plans, &self.estimates);
         loop {
             let mut heads = self.places().into_iter().filter(|it| review.heads_graph(it.join.id));
             let Some(head) = heads.next() else { break };
@@ -152,7 +155,7 @@ impl Planner {
     }
 
     pub(crate) fn expected_build(&self, join: &Join, needed: &Columns) -> Size {
-        self.facts.plan_size(&join.build, &self.facts.needed_of(join, Side::Build, needed))
+        self.estimates.plan_size(&join.build, &self.estimates.needed_of(join, Side::Build, needed))
     }
 
     fn begin(&mut self, mut plans: Vec<Plan>) {
@@ -167,17 +170,17 @@ impl Planner {
     fn choose_strategies(&self, plan: &mut Plan, needed: &Columns) {
         if let Plan::Join(join) = plan {
             join.strategy = match self.settings.join_strategy {
-                _ if !legality::may_replicate_build(join, &self.facts) => Strategy::Shuffle,
+                _ if !legality::may_replicate_build(join, &self.estimates) => Strategy::Shuffle,
                 JoinStrategy::Shuffle if !join.keys.is_empty() => Strategy::Shuffle,
                 JoinStrategy::Shuffle | JoinStrategy::Broadcast => Strategy::Broadcast,
                 JoinStrategy::Auto => {
-                    adapt::cheaper_strategy(&self.facts, &self.costs, join, needed)
+                    adapt::cheaper_strategy(&self.estimates, &self.costs, join, needed)
                 }
             };
             join.history = History::default();
             join.expected_build = Some(self.expected_build(join, needed));
         }
-        let below = self.facts.needed_of_children(plan, needed);
+        let below = self.estimates.needed_of_children(plan, needed);
         for (child, needed) in plan.children_mut().into_iter().zip(below) {
             self.choose_strategies(child, &needed);
         }
@@ -190,15 +193,15 @@ impl Planner {
     }
 
     pub(crate) fn estimate_shared(&mut self) {
-        self.facts.shared_rows.clear();
+        self.estimates.shared_rows.clear();
         for plan in &self.plans[..self.plans.len() - 1] {
-            let rows = self.facts.rows(plan);
-            self.facts.shared_rows.push(rows);
+            let rows = self.estimates.rows(plan);
+            self.estimates.shared_rows.push(rows);
         }
     }
 
     pub fn writes_files(&self) -> bool {
-        self.facts.filing.is_some()
+        self.estimates.filing.is_some()
     }
 
     pub fn broadcast_limit(&self) -> Bytes {
@@ -210,12 +213,12 @@ impl Planner {
     }
 
     fn begin_event(&mut self) {
-        self.facts.effort.begin_event(self.allowance.work());
+        self.estimates.effort.begin_event(self.allowance.work());
     }
 
     /// Ends an event.
     fn answer(&mut self) -> Vec<Command> {
-        self.facts.effort.end_event();
+        self.estimates.effort.end_event();
         take(&mut self.commands)
     }
 
@@ -226,7 +229,7 @@ impl Planner {
                 self.observe_listing();
             }
             if self.settings.sampling {
-                self.launch_scouts();
+                self.launch_samples();
             }
         }
         self.advance()
@@ -248,7 +251,7 @@ impl Planner {
         let mut decisive = complete;
         self.record_spills(id, &finished.counts);
         for output in &finished.outputs {
-            let exchange = self.facts.exchange_mut(output.exchange);
+            let exchange = self.estimates.exchange_mut(output.exchange);
             let fitted = exchange.size.bytes <= self.costs.broadcast_limit;
             exchange.add(holder, output, count_varies);
             decisive |= fitted && exchange.size.bytes > self.costs.broadcast_limit;
@@ -267,7 +270,7 @@ impl Planner {
     /// The plan may already rest on how many rows those had: on there being enough, or none.
     pub fn may_replace(&self, places: &[(ExchangeId, usize)], finished: &Finished) -> bool {
         places.iter().zip(&finished.outputs).all(|(&(id, position), output)| {
-            let exchange = self.facts.exchange(id);
+            let exchange = self.estimates.exchange(id);
             let (before, now) = (exchange.outputs[position].size.rows.0, output.size.rows.0);
             let rows = Rows(exchange.size.rows.0 - before + now);
             let falls_short = exchange.is_cut_short && Some(rows) < exchange.enough;
@@ -282,11 +285,11 @@ impl Planner {
         finished: &Finished,
     ) -> Vec<(ExchangeId, Size)> {
         let all = places.iter().zip(&finished.outputs).map(|(&(id, position), output)| {
-            let (before, now) = (self.facts.exchange(id).outputs[position].size, output.size);
+            let (before, now) = (self.estimates.exchange(id).outputs[position].size, output.size);
             let rows = Rows(now.rows.0.saturating_sub(before.rows.0));
             (id, Size { rows, bytes: Bytes(now.bytes.0.saturating_sub(before.bytes.0)) })
         });
-        let varies = |id| !self.facts.exchange(id).repeatable;
+        let varies = |id| !self.estimates.exchange(id).repeatable;
         all.filter(|&(id, growth)| varies(id) && growth != Size::default()).collect()
     }
 
@@ -306,13 +309,13 @@ impl Planner {
         self.begin_event();
         self.record_spills(id, &finished.counts);
         for (&(exchange, position), output) in places.iter().zip(&finished.outputs) {
-            let exchange = self.facts.exchange_mut(exchange);
+            let exchange = self.estimates.exchange_mut(exchange);
             if !exchange.repeatable {
                 exchange.replace(position, holder, output);
             }
         }
         let sink = self.stages[id.index()].fragment.sink.exchange;
-        if self.facts.exchange(sink).has_enough() && self.is_filling(sink) {
+        if self.estimates.exchange(sink).has_enough() && self.is_filling(sink) {
             self.advance()
         } else {
             self.answer()
@@ -323,7 +326,7 @@ impl Planner {
     /// that has written far more than it was expected to in all.
     pub fn is_news(&self, id: StageId, slice: usize, counts: &Counts) -> bool {
         let stage = &self.stages[id.index()];
-        let exchange = self.facts.exchange(stage.fragment.sink.exchange);
+        let exchange = self.estimates.exchange(stage.fragment.sink.exchange);
         let share = stage.portions[slice].rows / stage.input_rows.max(1.0);
         let expected = exchange.expected.rows.0 as f64 * share * self.settings.divergence_threshold;
         let overflows = matches!(exchange.layout, Layout::Hashed(_))
@@ -365,7 +368,7 @@ impl Planner {
             let (pivot, address) =
                 (adapt::refuse(&self.situation(), place.join, reason), place.address);
             for part in place.join.build.sealed_parts().unwrap_or_default() {
-                self.facts.exchange_mut(part.exchange).is_refused = true;
+                self.estimates.exchange_mut(part.exchange).is_refused = true;
             }
             self.apply(&address, pivot);
         }
@@ -377,8 +380,8 @@ impl Planner {
     pub fn start_over(&mut self) -> Vec<Command> {
         self.begin_event();
         self.stages.iter_mut().for_each(|stage| stage.running = false);
-        self.facts.forget_runtime_filters();
-        let void = self.facts.exchanges.iter_mut().filter(|it| it.layout != Layout::Discarded);
+        self.estimates.forget_runtime_filters();
+        let void = self.estimates.exchanges.iter_mut().filter(|it| it.layout != Layout::Discarded);
         let void: Size =
             void.filter_map(|it| (!replace(&mut it.given_up, true)).then_some(it.size)).sum();
         if self.version > PlanVersion(1) {
@@ -422,7 +425,7 @@ impl Planner {
         self.commands.extend(self.held.difference(&used).copied().map(Command::Release));
         for (step, id) in &self.tables {
             for part in &step.build.side {
-                self.facts.exchange_mut(part.exchange).is_broadcast = used.contains(id);
+                self.estimates.exchange_mut(part.exchange).is_broadcast = used.contains(id);
             }
         }
         self.tables.retain(|table| used.contains(&table.1));

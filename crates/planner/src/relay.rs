@@ -23,7 +23,7 @@ use pivotwell_protocol::{
     Selection, Sink, Size, Slice, Source, StageId, Step, most_peers,
 };
 
-use crate::facts::in_buckets;
+use crate::estimates::in_buckets;
 use crate::pipeline::{Cut, Pipeline};
 use crate::plan::Origin;
 use crate::planner::Planner;
@@ -122,7 +122,7 @@ impl Planner {
         if GAIN * relayed > waves * holders && !too_many && !forced {
             return None;
         }
-        let keys = match self.facts.parts_layout(parts) {
+        let keys = match self.estimates.parts_layout(parts) {
             _ if buckets.iter().all(|range| *range == ALL_BUCKETS) => Vec::new(),
             Some(Layout::Hashed(keys)) => keys.clone(),
             _ => return None,
@@ -153,10 +153,11 @@ impl Planner {
         if !shrinks || calls.is_empty() || self.held(parts)?.bytes < BYTES_WORTH_A_TREE && !forced {
             return None;
         }
-        let held = by_holder(&self.facts, parts, f64::MAX).into_iter().map(|(holder, units)| {
-            let blocks = units.into_iter().map(|unit| unit.1).collect();
-            PlannedSlice { near: Some(holder), ..slice_of(blocks, ALL_BUCKETS) }
-        });
+        let held =
+            by_holder(&self.estimates, parts, f64::MAX).into_iter().map(|(holder, units)| {
+                let blocks = units.into_iter().map(|unit| unit.1).collect();
+                PlannedSlice { near: Some(holder), ..slice_of(blocks, ALL_BUCKETS) }
+            });
         let mut merge = |slices: Vec<PlannedSlice>| {
             let step = Step::Apply(Operator::PartialAggregate(aggregate.clone()));
             (slices.len(), self.launch_relay(slices, vec![step], columns, Vec::new(), 1))
@@ -209,7 +210,7 @@ impl Planner {
 
     /// `None` if there is nothing that a relay could copy.
     fn held(&self, parts: &[Blocks]) -> Option<Held> {
-        let held = by_holder(&self.facts, parts, f64::MAX);
+        let held = by_holder(&self.estimates, parts, f64::MAX);
         let sizes = held.values().map(|units| units.iter().map(|unit| unit.0).sum::<f64>());
         let (bytes, most_on_one) = (sizes.clone().sum(), sizes.reduce(f64::max)?);
         let by_keys = parts.iter().any(|part| matches!(part.selection, Selection::Keys { .. }));
@@ -218,8 +219,8 @@ impl Planner {
 
     /// About `count` shares of `parts` that take equally long to fetch, each from few holders.
     fn stripes(&self, parts: &[Blocks], count: f64) -> Vec<Vec<Blocks>> {
-        let bytes = self.facts.parts_size(parts).bytes.0 as f64;
-        let mut held = by_holder(&self.facts, parts, (bytes / count).max(BYTES_OF_A_CALL));
+        let bytes = self.estimates.parts_size(parts).bytes.0 as f64;
+        let mut held = by_holder(&self.estimates, parts, (bytes / count).max(BYTES_OF_A_CALL));
         held.values_mut().for_each(|units| units[0].0 += BYTES_OF_A_CALL);
         let target = held.values().flatten().map(|unit| unit.0).sum::<f64>() / count;
         pack(held.into_values().flatten(), target)
@@ -253,7 +254,7 @@ impl Planner {
             }
         }
         let layout = Layout::Hashed(keys);
-        let exchange = self.facts.add_exchange(layout.clone(), Size::default());
+        let exchange = self.estimates.add_exchange(layout.clone(), Size::default());
         let source = Source::Exchange { columns: columns.clone() };
         let sink = Sink { exchange, columns, layout, sketch: Vec::new() };
         self.hand_over(Stage {

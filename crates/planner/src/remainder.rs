@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use pivotwell_protocol::{Error, ExchangeId, JoinKind, Operator, Side, StageId, Strategy, Value};
 
-use crate::facts::restricted;
+use crate::estimates::restricted;
 use crate::legality;
 use crate::pipeline::Cut;
 use crate::plan::{Awaited, Origin, Plan, Recursive, Source};
@@ -37,7 +37,7 @@ impl Planner {
             self.commands.push(Command::Fail(Error::internal("an ordered result was halted")));
         }
         if stage.slices_committed() > 0 {
-            self.facts.exchange_mut(stage.fragment.sink.exchange).intact = false;
+            self.estimates.exchange_mut(stage.fragment.sink.exchange).intact = false;
         }
         subtract(plan, id, stage);
     }
@@ -111,7 +111,7 @@ impl Planner {
     ) -> bool {
         let settled = match plan {
             Plan::Filling(filling) => {
-                let exchange = self.facts.exchange_mut(filling.exchange);
+                let exchange = self.estimates.exchange_mut(filling.exchange);
                 let is_complete = filling.input.as_ref().is_none_or(Plan::is_empty);
                 if !is_complete && !exchange.has_enough() {
                     return false;
@@ -121,7 +121,7 @@ impl Planner {
                 self.seal(filling.exchange, take(&mut filling.columns))
             }
             Plan::Awaited(Awaited::Marks(exchange), columns) if !marking.contains(exchange) => {
-                Plan::sealed(self.facts.exchange(*exchange).parts(*exchange), take(columns))
+                Plan::sealed(self.estimates.exchange(*exchange).parts(*exchange), take(columns))
             }
             Plan::Awaited(Awaited::Shared(index), columns) => match shared[*index].sealed_parts() {
                 Some(parts) => Plan::sealed(parts, take(columns)),
@@ -158,9 +158,10 @@ impl Planner {
                 merged.push(input);
                 continue;
             };
-            let layout = self.facts.parts_layout(parts);
+            let layout = self.estimates.parts_layout(parts);
             let alike = |other: &&mut Plan| {
-                idle_blocks(other).is_some_and(|other| self.facts.parts_layout(other.0) == layout)
+                idle_blocks(other)
+                    .is_some_and(|other| self.estimates.parts_layout(other.0) == layout)
             };
             match merged.iter_mut().find(alike) {
                 Some(Plan::Source(Source {

@@ -1,11 +1,11 @@
 //! Races the scans whose sizes are in doubt, for one small slice each, before any join is begun.
 //!
-//! A scout reads only the filters' and the join keys' columns at a few places spread over its table,
+//! A sample reads only the filters' and the join keys' columns at a few places spread over its table,
 //! and stores nothing. For the price of one short round, every later choice rests on counts: of
 //! the table, of its filters together, and of its keys.
 //!
 //! What runtime filters leave of a table depends on how often each of their keys occurs in it,
-//! which no statistic tells. So a long scan that has got some is scouted again, in a *trial*, if
+//! which no statistic tells. So a long scan that has got some is sampled again, in a *trial*, if
 //! its size has yet to decide anything.
 
 use std::ops::RangeInclusive;
@@ -25,10 +25,10 @@ const ROWS_AT_A_PLACE: u64 = 16_384;
 const PLACES: usize = 8;
 /// A table of up to this many rows is counted whole.
 const SMALL_TABLE: u64 = PLACES as u64 * ROWS_AT_A_PLACE;
-/// Where no scan is longer than this, a wrong plan costs less than the scouts would.
-const WORTH_SCOUTING: u64 = 100_000;
+/// Where no scan is longer than this, a wrong plan costs less than the samples would.
+const WORTH_SAMPLING: u64 = 100_000;
 /// Unless the rows that only the catalog has counted are so wide that they have this size in all.
-const BYTES_WORTH_SCOUTING: Bytes = Bytes::mib(8);
+const BYTES_WORTH_SAMPLING: Bytes = Bytes::mib(8);
 /// A scan is long if it has so many rows for each slot that one more round is little beside it.
 const LONG_SCAN_ROWS_A_SLOT: f64 = 200_000.0;
 const SLOTS_OF_A_LONG_SCAN: RangeInclusive<usize> = 4..=64;
@@ -40,12 +40,15 @@ const FAR_ROUND: f64 = 8.0;
 impl Planner {
     /// Whether the first samples or the first slices are still out. Nothing else starts until they are back.
     pub(crate) fn is_opening(&self) -> bool {
-        self.running_scouts().any(|scout| scout.fragment.runtime_filters().is_empty())
+        self.running_samples().any(|sample| sample.fragment.runtime_filters().is_empty())
             || self.first_slices.iter().any(|id| self.stages[id.index()].running)
     }
 
-    fn running_scouts(&self) -> impl Iterator<Item = &Launched> {
-        self.samples.iter().map(|scout| &self.stages[scout.index()]).filter(|scout| scout.running)
+    fn running_samples(&self) -> impl Iterator<Item = &Launched> {
+        self.samples
+            .iter()
+            .map(|sample| &self.stages[sample.index()])
+            .filter(|sample| sample.running)
     }
 
     /// Whether `source` is a long scan that has not begun, so that more may yet be learned of it.
@@ -68,25 +71,25 @@ impl Planner {
     /// Whether `source` has to wait for a trial. One is launched once all its filters have come.
     pub(crate) fn awaits_trial(&mut self, source: &Source, held_back: bool) -> bool {
         let Origin::Table(scan) = &source.origin else { return false };
-        if self.running_scouts().any(|scout| scout.scan == Some(scan.id)) {
+        if self.running_samples().any(|sample| sample.scan == Some(scan.id)) {
             return true;
         }
-        let (most, long) = (self.facts.scans[scan.id.0].untried, self.long_rows(scan));
+        let (most, long) = (self.estimates.scans[scan.id.0].untried, self.long_rows(scan));
         if !self.settings.sampling
             || scan.share < 1.0
             || most.is_none_or(|most| most * STORED_OVER_SCANNED < long)
-            || (rows_of(&self.facts.sift(scan).0) as f64) < long
+            || (rows_of(&self.estimates.sift(scan).0) as f64) < long
         {
             return false;
         }
         if !held_back {
-            self.facts.scans[scan.id.0].untried = None;
-            self.launch_scout(scan.clone(), Vec::new());
+            self.estimates.scans[scan.id.0].untried = None;
+            self.launch_sample(scan.clone(), Vec::new());
         }
         true
     }
 
-    pub(crate) fn launch_scouts(&mut self) {
+    pub(crate) fn launch_samples(&mut self) {
         let mut scans: Vec<Scan> = Vec::new();
         for plan in &self.plans {
             plan.visit(&mut |node| {
@@ -98,42 +101,43 @@ impl Planner {
         let joins: Vec<_> = self.plans.iter().flat_map(Plan::joins).collect();
         let keys = joins.iter().flat_map(|join| &join.keys);
         let keys = keys.flat_map(|key| [key.probe, key.build]);
-        let join_keys: Columns = keys.map(|column| self.facts.root(column)).collect();
-        if joins.is_empty() || !self.are_worth_scouting(&scans) {
+        let join_keys: Columns = keys.map(|column| self.estimates.root(column)).collect();
+        if joins.is_empty() || !self.are_worth_sampling(&scans) {
             return;
         }
         for scan in scans {
             let columns = scan.fields.iter().map(|field| field.1);
             let keys: Vec<_> = columns.filter(|column| join_keys.contains(column)).collect();
             let analyzed =
-                keys.iter().all(|key| self.facts.columns[key.index()].distinct.is_some());
-            let known =
-                self.facts.scans[scan.id.0].exact && analyzed && !self.facts.doubts(scan.table);
+                keys.iter().all(|key| self.estimates.columns[key.index()].distinct.is_some());
+            let known = self.estimates.scans[scan.id.0].exact
+                && analyzed
+                && !self.estimates.doubts(scan.table);
             if !known && !scan.extents.is_empty() {
-                self.launch_scout(scan, keys);
+                self.launch_sample(scan, keys);
             }
         }
     }
 
-    fn are_worth_scouting(&self, scans: &[Scan]) -> bool {
+    fn are_worth_sampling(&self, scans: &[Scan]) -> bool {
         // A dictionary hides a column's bytes from the footer, and the catalog may not know its width.
         let bytes = |scan: &Scan| {
             let columns = scan.fields.iter().map(|field| &field.1);
-            let by_width = self.facts.size(rows_of(&*scan.extents) as f64, columns).bytes;
+            let by_width = self.estimates.size(rows_of(&*scan.extents) as f64, columns).bytes;
             by_width.max(scan.extents.iter().map(|extent| extent.bytes).sum())
         };
-        let uncounted = scans.iter().filter(|scan| !self.facts.is_counted(scan.table));
-        scans.iter().any(|scan| rows_of(&*scan.extents) > WORTH_SCOUTING)
-            || uncounted.map(bytes).sum::<Bytes>() > BYTES_WORTH_SCOUTING
+        let uncounted = scans.iter().filter(|scan| !self.estimates.is_counted(scan.table));
+        scans.iter().any(|scan| rows_of(&*scan.extents) > WORTH_SAMPLING)
+            || uncounted.map(bytes).sum::<Bytes>() > BYTES_WORTH_SAMPLING
     }
 
-    fn launch_scout(&mut self, scan: Scan, keys: Vec<ColumnId>) {
+    fn launch_sample(&mut self, scan: Scan, keys: Vec<ColumnId>) {
         // Only the row groups that can hold a match are tried, and they stand for all.
-        let (wanted, _) = self.facts.sift(&scan);
+        let (wanted, _) = self.estimates.sift(&scan);
         let (all, left) = (rows_of(&*scan.extents) as f64, rows_of(&wanted) as f64);
         if scan.runtime_filters.is_empty() {
-            let facts = &mut self.facts.scans[scan.id.0];
-            facts.selectivity = facts.selectivity.min(left / all);
+            let estimates = &mut self.estimates.scans[scan.id.0];
+            estimates.selectivity = estimates.selectivity.min(left / all);
         }
         let portions = places(&wanted).into_iter().map(Portion::of_extents).map(|it| Portion {
             rows: if left == it.rows { all } else { it.rows / left * all },
@@ -141,8 +145,8 @@ impl Planner {
         });
         let portions = portions.collect();
         let source = Source { origin: Origin::Table(scan), stage: None, fan_out: None };
-        let pipeline = Pipeline::new(&source, &keys.iter().copied().collect(), &self.facts);
-        let exchange = self.facts.add_exchange(Layout::Discarded, Size::default());
+        let pipeline = Pipeline::new(&source, &keys.iter().copied().collect(), &self.estimates);
+        let exchange = self.estimates.add_exchange(Layout::Discarded, Size::default());
         let fragment = pipeline.fragment(Sink {
             exchange,
             columns: keys.clone(),
@@ -153,54 +157,54 @@ impl Planner {
         self.samples.push(stage);
     }
 
-    pub(crate) fn observe_scout(&mut self, id: StageId) {
+    pub(crate) fn observe_sample_stage(&mut self, id: StageId) {
         let stage = &self.stages[id.index()];
         let Some(scan) = stage.scan.filter(|_| stage.slices_left == 0) else { return };
         let (passed, read, exchange) =
             (stage.counts.source, stage.input_rows, stage.fragment.sink.exchange);
-        let believed = self.facts.scan_rows(scan);
-        let facts = &self.facts.scans[scan.0];
-        let (table, columns) = (facts.table, facts.columns.clone());
-        let share_read = read / self.facts.listed_rows(table).0 as f64;
+        let believed = self.estimates.scan_rows(scan);
+        let estimates = &self.estimates.scans[scan.0];
+        let (table, columns) = (estimates.table, estimates.columns.clone());
+        let share_read = read / self.estimates.listed_rows(table).0 as f64;
         let passing = match passed.0 {
             // The rows that pass may lie together, between the places that were read.
-            0 if share_read < 1.0 => (facts.selectivity * facts.runtime_selectivity)
+            0 if share_read < 1.0 => (estimates.selectivity * estimates.runtime_selectivity)
                 .min(0.5 / stage.portions.len() as f64),
             passed => passed as f64 / read,
         };
         let is_trial = !stage.fragment.runtime_filters().is_empty();
-        let is_filtered = is_trial || facts.filtered;
+        let is_filtered = is_trial || estimates.filtered;
         let share = share_read.min(1.0);
-        self.facts.count_table(table);
-        let facts = &mut self.facts.scans[scan.0];
+        self.estimates.count_table(table);
+        let estimates = &mut self.estimates.scans[scan.0];
         if is_trial {
-            facts.observe_narrowed(passing);
+            estimates.observe_narrowed(passing);
         } else {
-            facts.selectivity = passing;
-            facts.counted = facts.counted.max(passed);
-            facts.exact |= share_read >= 1.0;
+            estimates.selectivity = passing;
+            estimates.counted = estimates.counted.max(passed);
+            estimates.exact |= share_read >= 1.0;
         }
-        let rows = self.facts.scan_rows(scan);
-        let size = |rows| self.facts.size(rows, &columns);
+        let rows = self.estimates.scan_rows(scan);
+        let size = |rows| self.estimates.size(rows, &columns);
         let projection = match is_filtered {
             true => Projection { whole: size(rows), counted: size(passed.0 as f64), share },
             // The footers have counted all that it will yield.
             false => size(rows).into(),
         };
         self.compare(size(believed), projection, |planner| {
-            let (name, percent) = (&planner.facts.tables[table.index()].name, 100.0 * share_read);
+            let (name, percent) = (&planner.estimates.tables[table.index()].name, 100.0 * share_read);
             let filters = if is_trial { " through its runtime filters" } else { "" };
             format!("{percent:.1}% of {name} yielded {passed} rows{filters}, so all of it has about {rows:.0} and not {believed:.0}")
         });
-        self.facts.observe_sample(table, exchange);
+        self.estimates.observe_sample(table, exchange);
         self.observe_keys(exchange);
         if share_read >= 1.0 {
             self.observe_spans(exchange);
         }
-        let is_last = self.running_scouts().all(|scout| scout.slices_left == 0);
+        let is_last = self.running_samples().all(|sample| sample.slices_left == 0);
         if !is_trial && is_last && self.surprise.is_none() && self.has_open_cycle() {
             let reason = "the samples show that keys repeat all round a cycle of joins".into();
-            let observed = self.facts.size(passed.0 as f64, &columns);
+            let observed = self.estimates.size(passed.0 as f64, &columns);
             self.surprise = Some(Trigger { reason, estimated: None, observed }.into());
         }
     }
@@ -209,7 +213,8 @@ impl Planner {
     fn has_open_cycle(&self) -> bool {
         let mut joins = self.plans.iter().flat_map(Plan::joins).filter(|join| !join.intersects);
         joins.any(|join| {
-            !self.facts.effort.is_spent() && cyclic_core(&Graph::new(join, &self.facts)) != 0
+            !self.estimates.effort.is_spent()
+                && cyclic_core(&Graph::new(join, &self.estimates)) != 0
         })
     }
 }

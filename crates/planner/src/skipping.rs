@@ -6,11 +6,11 @@
 
 use pivotwell_protocol::{Blocks, ColumnId, Span, ZoneKey};
 
-use crate::facts::Facts;
+use crate::estimates::Estimates;
 use crate::plan::{Extent, Scan};
 use crate::slicing::Portion;
 
-impl Facts {
+impl Estimates {
     /// The extents that must be read, and those that need not.
     pub(crate) fn sift(&self, scan: &Scan) -> (Vec<Extent>, Vec<Extent>) {
         let written = scan.filters.iter().filter_map(|&filter| self.expr(filter).confines);

@@ -13,7 +13,7 @@ use pivotwell_protocol::{
 };
 
 use crate::cost::{self, Costs, LARGEST_TASK, SMALLEST_TASK};
-use crate::facts::{Facts, selected_buckets};
+use crate::estimates::{Estimates, selected_buckets};
 use crate::pipeline::{Cut, Pipeline};
 use crate::plan::{Extent, Origin};
 use crate::query::Filing;
@@ -65,7 +65,7 @@ pub struct Portion {
 }
 
 pub struct Slicer<'a> {
-    pub facts: &'a Facts,
+    pub estimates: &'a Estimates,
     pub costs: &'a Costs,
     pub pipeline: &'a Pipeline,
     pub fragment: &'a Fragment,
@@ -88,8 +88,8 @@ impl Portion {
         }
     }
 
-    fn of_blocks(blocks: Vec<Blocks>, buckets: Range<u16>, facts: &Facts) -> Self {
-        let rows = facts.parts_size(&blocks).rows.0 as f64;
+    fn of_blocks(blocks: Vec<Blocks>, buckets: Range<u16>, estimates: &Estimates) -> Self {
+        let rows = estimates.parts_size(&blocks).rows.0 as f64;
         Self { extents: Vec::new(), skipped: Vec::new(), blocks, buckets, near: None, rows }
     }
 
@@ -119,10 +119,10 @@ impl Slicer<'_> {
     pub fn cut(&self) -> Vec<Portion> {
         let mut portions = match (&self.pipeline.source.origin, self.pipeline.cut) {
             (Origin::Table(scan), cut) => {
-                let (wanted, skipped) = self.facts.sift(scan);
+                let (wanted, skipped) = self.estimates.sift(scan);
                 let mut portions = match cut {
                     // The rows of a merge must stay in their order.
-                    _ if cut == Cut::Whole || self.facts.filing == Some(Filing::OneFile) => {
+                    _ if cut == Cut::Whole || self.estimates.filing == Some(Filing::OneFile) => {
                         vec![Portion::of_extents(wanted)]
                     }
                     _ => spread(
@@ -135,8 +135,8 @@ impl Slicer<'_> {
                 };
                 skipping::deal(&mut portions, skipped);
                 let awaited = match self.fragment.sink.layout {
-                    Layout::Result => self.facts.filing.is_none(),
-                    _ => self.costs.adaptive && !self.facts.is_counted(scan.table),
+                    Layout::Result => self.estimates.filing.is_none(),
+                    _ => self.costs.adaptive && !self.estimates.is_counted(scan.table),
                 };
                 if awaited {
                     hasten_first_rows(&mut portions);
@@ -144,7 +144,7 @@ impl Slicer<'_> {
                 portions
             }
             (Origin::Sealed { parts, .. }, cut) => match cut {
-                Cut::Whole => vec![Portion::of_blocks(parts.clone(), ALL_BUCKETS, self.facts)],
+                Cut::Whole => vec![Portion::of_blocks(parts.clone(), ALL_BUCKETS, self.estimates)],
                 Cut::Anywhere => {
                     self.where_they_lie(parts, ALL_BUCKETS, self.count(0.0, SHUFFLE_WAVES))
                 }
@@ -165,13 +165,14 @@ impl Slicer<'_> {
         let sink = &self.fragment.sink;
         let factor = if sink.layout == Layout::Result { RESULT_WORK_FACTOR } else { 1.0 };
         let work = extra
-            + input_rows * (work + factor * cost::write(*flow, self.facts.width(&sink.columns)));
+            + input_rows
+                * (work + factor * cost::write(*flow, self.estimates.width(&sink.columns)));
         // An estimate of fan-out may be far off, so it can only add so many until it was counted.
         let slots = self.costs.slots();
         let counted = factor * self.pipeline.source.fan_out.unwrap_or(0.0) / LARGEST_TASK;
         let guessed = (counted as usize).min(MOST_SLICES_FOR_FAN_OUT).max(slots * 8);
         let certain = extra + cost::scan(*input_rows, 100.0);
-        let (task, waves) = match self.facts.filing.filter(|_| sink.layout == Layout::Result) {
+        let (task, waves) = match self.estimates.filing.filter(|_| sink.layout == Layout::Result) {
             Some(Filing::OneFile) => return 1,
             Some(Filing::AFileASlice) => (FILE_WORK, FILE_WAVES),
             None => (SMALLEST_TASK..LARGEST_TASK, waves),
@@ -183,7 +184,7 @@ impl Slicer<'_> {
 
     fn by_rows(&self, extents: &[Extent]) -> Vec<Vec<Extent>> {
         let rows = rows_of(extents) as f64;
-        let saved = (self.pipeline.input_rows - rows) * self.pipeline.reading(self.facts);
+        let saved = (self.pipeline.input_rows - rows) * self.pipeline.reading(self.estimates);
         let bytes: Bytes = extents.iter().map(|extent| extent.bytes).sum();
         // Far slices that are all sent at once wait for the store once, and together.
         let is_far = extents.first().is_some_and(|extent| extent.rows.file.is_far());
@@ -224,9 +225,9 @@ impl Slicer<'_> {
     /// Slices that each read the outputs of one worker, unless far more workers hold them than there
     /// should be slices.
     fn where_they_lie(&self, parts: &[Blocks], buckets: Range<u16>, count: usize) -> Vec<Portion> {
-        let target = (weight(self.facts.parts_size(parts)) / count as f64).max(1.0);
-        let held = by_holder(self.facts, parts, target);
-        let of_blocks = |blocks| Portion::of_blocks(blocks, buckets.clone(), self.facts);
+        let target = (weight(self.estimates.parts_size(parts)) / count as f64).max(1.0);
+        let held = by_holder(self.estimates, parts, target);
+        let of_blocks = |blocks| Portion::of_blocks(blocks, buckets.clone(), self.estimates);
         if count == 1 && held.len() > 1 {
             return vec![of_blocks(parts.to_vec())];
         }
@@ -243,11 +244,11 @@ impl Slicer<'_> {
     }
 
     fn by_keys(&self, parts: &[Blocks]) -> Vec<Portion> {
-        let size = self.facts.parts_size(parts);
+        let size = self.estimates.parts_size(parts);
         let count =
             self.count(0.0, SHUFFLE_WAVES).max((size.bytes.0 / LARGEST_BUCKET_SLICE.0) as usize);
         let mut samples: Vec<_> =
-            parts.iter().flat_map(|part| &self.facts.exchange(part.exchange).samples).collect();
+            parts.iter().flat_map(|part| &self.estimates.exchange(part.exchange).samples).collect();
         samples.sort_by(|a, b| a.0.cmp(&b.0));
         let rows = size.rows.0 as f64 / count as f64;
         let runs = pack(samples.into_iter().map(|(key, weight)| (*weight, key)), rows.max(1.0));
@@ -261,7 +262,10 @@ impl Slicer<'_> {
                 let blocks = parts
                     .iter()
                     .map(|part| Blocks { selection: selection.clone(), ..part.clone() });
-                Portion { rows, ..Portion::of_blocks(blocks.collect(), ALL_BUCKETS, self.facts) }
+                Portion {
+                    rows,
+                    ..Portion::of_blocks(blocks.collect(), ALL_BUCKETS, self.estimates)
+                }
             })
             .collect()
     }
@@ -284,19 +288,19 @@ fn weight(size: Size) -> f64 {
 
 /// The outputs in `parts` that can have rows, with their weights. Those far above `largest` are divided.
 pub fn by_holder(
-    facts: &Facts,
+    estimates: &Estimates,
     parts: &[Blocks],
     largest: f64,
 ) -> BTreeMap<WorkerId, Vec<(f64, Blocks)>> {
     let mut held: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for part in parts {
-        let exchange = facts.exchange(part.exchange);
+        let exchange = estimates.exchange(part.exchange);
         let outputs = part.outputs.clone().map(|at| (at, &exchange.outputs[at as usize]));
         for (position, output) in outputs.filter(|(_, output)| exchange.must_read(output)) {
             let blocks = Blocks { outputs: position..position + 1, ..part.clone() };
             let size = exchange.size_of(&blocks);
             let ways = ((weight(size) / largest).round() as u64).clamp(1, size.rows.0.max(1));
-            let pieces = split(facts, blocks, size, ways);
+            let pieces = split(estimates, blocks, size, ways);
             let each = weight(size) / pieces.len() as f64;
             held.entry(output.holder).or_default().extend(pieces.into_iter().map(|it| (each, it)));
         }
@@ -306,15 +310,15 @@ pub fn by_holder(
 
 /// Divides one output by bucket where that is even, and else by the content of whole rows. Partial
 /// groups are only ever divided by bucket: made again, their states would fall into other shares.
-fn split(facts: &Facts, blocks: Blocks, size: Size, ways: u64) -> Vec<Blocks> {
+fn split(estimates: &Estimates, blocks: Blocks, size: Size, ways: u64) -> Vec<Blocks> {
     if ways == 1 {
         return vec![blocks];
     }
     let buckets = selected_buckets(&blocks.selection);
-    let hot = facts.hot_buckets(std::slice::from_ref(&blocks));
+    let hot = estimates.hot_buckets(std::slice::from_ref(&blocks));
     let even =
         buckets.len() as u64 >= ways && hot.values().all(|hot| hot.rows.0 * ways <= size.rows.0);
-    let is_partial = facts.exchange(blocks.exchange).is_partial;
+    let is_partial = estimates.exchange(blocks.exchange).is_partial;
     let by_shares = |all: Range<u32>| {
         let parts = divide(all.start.into()..all.end.into(), ways);
         parts.map(|part| Selection::Shares {

@@ -302,7 +302,7 @@ fn a_test_for_null_above_an_outer_join_expects_rows_without_a_match() {
     *kind = JoinType::Left;
     query.root = Relation::Filter { input: Box::new(query.root), predicate: ExprId(0) };
     let planner = Planner::new(query, Settings::default(), CLUSTER);
-    assert!(planner.facts.rows(&planner.plans[0]) > 100_000.0);
+    assert!(planner.estimates.rows(&planner.plans[0]) > 100_000.0);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use pivotwell_protocol::{
     SortKey, Strategy, TableId, Value,
 };
 
-use crate::facts::Facts;
+use crate::estimates::Estimates;
 use crate::plan::{Awaited, Columns, Extent, History, Join, Origin, Plan, Recursive, Role, Scan};
 use crate::query::{JoinType, Relation};
 
@@ -15,7 +15,7 @@ use crate::query::{JoinType, Relation};
 const UNMATCHED: f64 = 0.3;
 
 pub struct Translator<'a> {
-    pub facts: &'a mut Facts,
+    pub estimates: &'a mut Estimates,
     pub next_join: &'a mut JoinId,
     /// The columns that an outer join fills with NULL.
     pub padded: Columns,
@@ -48,7 +48,7 @@ impl Translator<'_> {
             Relation::Filter { input, predicate } => {
                 let input = self.plan(*input);
                 self.expect_padding(predicate);
-                self.facts.guard(predicate, &[&input]);
+                self.estimates.guard(predicate, &[&input]);
                 input.apply(Operator::Filter(predicate))
             }
             Relation::Project { input, columns } => {
@@ -57,7 +57,7 @@ impl Translator<'_> {
             }
             Relation::Join { kind, left, right, keys, residual } => {
                 let (probe, build) = (self.plan(*left), self.plan(*right));
-                residual.iter().for_each(|&expr| self.facts.guard(expr, &[&probe, &build]));
+                residual.iter().for_each(|&expr| self.estimates.guard(expr, &[&probe, &build]));
                 match kind {
                     JoinType::Inner => residual.iter().for_each(|&expr| self.expect_padding(expr)),
                     JoinType::Left => self.padded.extend(build.columns()),
@@ -73,18 +73,18 @@ impl Translator<'_> {
                 let mut join =
                     new_join(self.next_join.advance(), kind_of(kind), probe, build, keys.collect());
                 join.residual = residual;
-                projections::cleared(join, self.facts)
+                projections::cleared(join, self.estimates)
             }
             Relation::Aggregate { input, aggregate } => {
                 for (&output, &key) in aggregate.group().iter().zip(&aggregate.keys) {
-                    self.facts.derive(output, key);
+                    self.estimates.derive(output, key);
                 }
                 aggregated(self.plan(*input), aggregate)
             }
             Relation::Window { input, window } => {
                 let mut input = self.plan(*input);
-                if let Some(shortlist) = &window.shortlist {
-                    input = input.apply(Operator::Shortlist(shortlist.clone()));
+                if let Some(top_n) = &window.top_n {
+                    input = input.apply(Operator::TopN(top_n.clone()));
                 }
                 input
                     .apply_after(Layout::Hashed(window.partition.clone()), Operator::Window(window))
@@ -123,7 +123,7 @@ impl Translator<'_> {
     /// A condition on padded columns alone passes the padding, or the join would not be an outer
     /// one. The statistics of those columns know nothing of such rows.
     fn expect_padding(&mut self, predicate: ExprId) {
-        let expr = &mut self.facts.exprs[predicate.index()];
+        let expr = &mut self.estimates.exprs[predicate.index()];
         if !expr.columns.is_empty() && expr.columns.iter().all(|it| self.padded.contains(it)) {
             expr.selectivity = expr.selectivity.max(UNMATCHED);
         }
@@ -137,7 +137,7 @@ impl Translator<'_> {
         selectivity: f64,
     ) -> Plan {
         let mut extents = Vec::new();
-        for listed in &self.facts.tables[table.index()].files {
+        for listed in &self.estimates.tables[table.index()].files {
             let mut start = 0;
             let groups = listed.row_groups.iter().enumerate();
             for (row_group, &(rows, bytes)) in groups.filter(|(_, group)| group.0.0 > 0) {
@@ -148,7 +148,7 @@ impl Translator<'_> {
             }
         }
         Plan::source(Origin::Table(Scan {
-            id: self.facts.add_scan(table, &fields, !filters.is_empty(), selectivity),
+            id: self.estimates.add_scan(table, &fields, !filters.is_empty(), selectivity),
             table,
             fields,
             filters,
@@ -163,10 +163,10 @@ impl Translator<'_> {
     fn project(&mut self, input: Plan, columns: Vec<(ColumnId, Value)>) -> Plan {
         for &(column, value) in &columns {
             match value {
-                Value::Column(source) => self.facts.derive(column, source),
+                Value::Column(source) => self.estimates.derive(column, source),
                 Value::Expr(expr) => {
-                    if let [source] = self.facts.exprs[expr.index()].columns[..] {
-                        self.facts.derive(column, source);
+                    if let [source] = self.estimates.exprs[expr.index()].columns[..] {
+                        self.estimates.derive(column, source);
                     }
                 }
                 Value::Null | Value::Number(_) => {}
@@ -204,7 +204,7 @@ impl Translator<'_> {
                 let number = order_rounds(&mut plan);
                 let plan = plan.apply(Operator::Limit { skip: 0, fetch: most });
                 let Some(column) = number else { return plan.apply_after(together, limit) };
-                self.facts.round_numbers.insert(column);
+                self.estimates.round_numbers.insert(column);
                 let keys = vec![SortKey { column, descending: false, nulls_first: false }];
                 plan.apply_after(together, Operator::Sort { keys, fetch: most }).apply(limit)
             }

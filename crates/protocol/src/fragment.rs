@@ -107,7 +107,7 @@ pub enum Operator {
     FinalAggregate(Aggregate),
     /// Sorts as the calls need, and yields its input and every call's output.
     Window(Window),
-    Shortlist(Shortlist),
+    TopN(TopN),
     Sort {
         keys: Vec<SortKey>,
         fetch: Option<u64>,
@@ -172,13 +172,13 @@ pub struct Window {
     pub partition: Vec<ColumnId>,
     pub calls: Vec<(ColumnId, ExprId)>,
     /// Set if a filter above keeps only the first rows of each partition.
-    pub shortlist: Option<Shortlist>,
+    pub top_n: Option<TopN>,
 }
 
 /// Permission to drop a row that has at least `places` rows strictly before it in its partition.
 /// It is never a duty: the filter above the window decides.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Shortlist {
+pub struct TopN {
     pub partition: Vec<ColumnId>,
     pub order: Vec<SortKey>,
     pub places: u64,

@@ -15,7 +15,7 @@ mod sketch;
 mod slice;
 mod storage;
 mod table_sample;
-mod tenure;
+mod term;
 mod units;
 mod zone;
 
@@ -32,6 +32,6 @@ pub use sketch::*;
 pub use slice::*;
 pub use storage::*;
 pub use table_sample::*;
-pub use tenure::*;
+pub use term::*;
 pub use units::*;
 pub use zone::*;

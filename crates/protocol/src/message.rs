@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttemptId, BroadcastId, Bytes, Error, ExchangeId, FileId, Fragment, HotBucket, JoinId, QueryId,
-    Rows, Size, Sketch, Slice, SortBoundary, StageId, Tenure,
+    Rows, Size, Sketch, Slice, SortBoundary, StageId, Term,
 };
 
 /// How a worker keeps time. A large cluster has a slower pace than the default.
@@ -58,8 +58,8 @@ pub fn most_peers(memory_budget: Bytes) -> usize {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
     /// `program` says what the query's column, expression and table ids mean. From now on, orders of
-    /// earlier tenures have no effect. A `lasting` query can be taken over.
-    Open { tenure: Tenure, program: bytes::Bytes, lasting: bool, payer: crate::Payer },
+    /// earlier terms have no effect. A `recoverable` query can be taken over.
+    Open { term: Term, program: bytes::Bytes, recoverable: bool, payer: crate::Payer },
     /// Replaces any earlier manifest of the same exchange, for the tasks that come after it.
     Seal { query: QueryId, manifest: Arc<Manifest> },
     /// The coordinator counts the slots. Where tasks outnumber them, the worker gives out turns.
@@ -144,14 +144,14 @@ pub enum Report {
         attempt: AttemptId,
         outcome: Result<Finished, Failure>,
     },
-    /// The attempts of earlier tenures whose outputs it has.
+    /// The attempts of earlier terms whose outputs it has.
     Holding {
-        tenure: Tenure,
+        term: Term,
         attempts: Vec<AttemptId>,
     },
     /// The query has a later owner. Comes before the ends of the attempts that this stops. It goes
     /// also to those that have not opened the query here, or have closed it.
-    Taken(Tenure),
+    Taken(Term),
     /// The worker wants to leave. It obeys as before, until its stream is ended or its time is up.
     Draining,
 }
@@ -187,7 +187,7 @@ pub struct Heartbeat {
     /// What it has found of its links since the last heartbeat, by the address of the other end.
     pub links: Vec<(String, LinkHealth)>,
     /// The holders, by address, for which a query's readers are waiting far longer than for others.
-    pub laggards: Vec<(QueryId, String)>,
+    pub slow_sources: Vec<(QueryId, String)>,
 }
 
 /// What attempts that crashed or would not stop have left behind. Only a restart frees it.

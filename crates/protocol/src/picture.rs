@@ -114,7 +114,7 @@ pub struct AttemptSpan {
 pub enum AttemptOutcome {
     Running,
     Committed,
-    /// A pivot, a faster rival or the query's end made it needless.
+    /// A pivot, a faster speculative attempt or the query's end made it needless.
     Dismissed,
     /// It failed, or its worker or its input was lost.
     Failed,

@@ -178,7 +178,7 @@ impl Ledger {
         Some(self.exchanges.get(&entry.stage.fragment.sink.exchange)?.outputs[position].holder)
     }
 
-    /// Commits an attempt of a copying stage, and returns its rivals and the journal's entry. Any
+    /// Commits an attempt of a copying stage, and returns its speculative attempts and the journal's entry. Any
     /// other attempt is left alone.
     pub fn commit_copy(
         &mut self,
@@ -191,9 +191,10 @@ impl Ledger {
         let exchange = copier.stage.fragment.sink.exchange;
         self.set_spare(exchange, position, id, attempt.worker, address)?;
         self.attempts.remove(&id);
-        let rivals = self.set(attempt.stage, attempt.slice, Slice::Committed { attempt: id });
+        let speculative_attempts =
+            self.set(attempt.stage, attempt.slice, Slice::Committed { attempt: id });
         Some((
-            rivals,
+            speculative_attempts,
             Entry::Copied { exchange, position, attempt: id, address: address.to_owned().into() },
         ))
     }

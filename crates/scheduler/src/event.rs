@@ -19,7 +19,7 @@ pub enum Event {
         planner: Box<Planner>,
         program: bytes::Bytes,
         /// It keeps a journal, so that it can be taken over.
-        lasting: bool,
+        recoverable: bool,
     },
     /// The catalog has made this coordinator the query's owner.
     TakenOver { user: String, query: Box<Replayed> },

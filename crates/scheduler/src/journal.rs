@@ -81,7 +81,7 @@ pub struct Commit {
 #[derive(Debug, Default)]
 pub struct Journal {
     /// Whether the query can be taken over. If not, only its pivots and totals are saved.
-    pub lasting: bool,
+    pub recoverable: bool,
     /// Of all stages launched so far.
     pub digest: u64,
     /// How many saves have been asked for, and how many are durable. The query's origin is number 0.
@@ -97,12 +97,12 @@ pub struct Journal {
 }
 
 impl Journal {
-    pub fn new(lasting: bool) -> Self {
-        Self { lasting, ..Self::default() }
+    pub fn new(recoverable: bool) -> Self {
+        Self { recoverable, ..Self::default() }
     }
 
     pub fn append(&mut self, entry: &Entry<'_>) -> Result<(), Error> {
-        if self.lasting {
+        if self.recoverable {
             let entries = postcard::to_extend(entry, std::mem::take(&mut self.entries));
             self.entries = entries.map_err(Error::internal)?;
         }
@@ -116,7 +116,7 @@ impl Journal {
     }
 
     pub fn note_launch(&mut self, stage: &Stage) {
-        if self.lasting {
+        if self.recoverable {
             let slices: Vec<_> = stage.slices.iter().map(|planned| &planned.slice).collect();
             let described = postcard::to_stdvec(&(&stage.fragment, slices)).unwrap_or_default();
             self.digest = xxh3_64_with_seed(&described, self.digest);
@@ -191,7 +191,7 @@ impl Run {
         journal.asked += 1;
         let entries = std::mem::take(&mut journal.entries).into();
         let save = Save {
-            journal: journal.lasting.then_some((journal.asked, entries)),
+            journal: journal.recoverable.then_some((journal.asked, entries)),
             pivots: std::mem::take(&mut journal.pivots),
             totals: self.totals,
         };

@@ -42,7 +42,7 @@ impl Run {
                 .timing
                 .busy
                 .checked_div(entry.timing.commits)
-                .unwrap_or_else(|| workers.dearness.expect(entry.stage.usual))
+                .unwrap_or_else(|| workers.cost_calibration.expect(entry.stage.usual))
         };
         let waiting = (self.ledger.wanting.iter())
             .map(|stage| usual(stage) * self.ledger.stages[stage].waiting.len() as u32);
@@ -149,7 +149,7 @@ impl Run {
                 || worker.lets_in(self.id, cx.shares)
         };
         let wanted = |id, worker: &Worker| {
-            self.suspicions.favours(id, cx.now) && entry.suits(worker, cx.workers.slots())
+            self.exclusions.favours(id, cx.now) && entry.suits(worker, cx.workers.slots())
         };
         let except = self.ledger.original_holder(entry, first);
         let free = self.free_worker(cx, wanted, has_room, except)?;
@@ -183,12 +183,12 @@ impl Run {
         Some((slice, self.free_worker(cx, |_, _| true, |it| it.has_room(1, |_| false), except)?))
     }
 
-    /// The active workers that this query does not shun, the least loaded first.
+    /// The active workers that this query does not exclude, the least loaded first.
     pub fn trusted<'a>(
         &'a self,
         cx: &'a Context<'_>,
     ) -> impl Iterator<Item = (WorkerId, &'a Worker)> {
-        cx.workers.by_load().filter(|(id, _)| !self.suspicions.shunned.contains(id))
+        cx.workers.by_load().filter(|(id, _)| !self.exclusions.excluded.contains(id))
     }
 
     /// The trusted worker, if there is just one.
@@ -210,8 +210,8 @@ impl Run {
         let found = match favoured.peek() {
             Some(_) => favoured.take(WORKERS_CONSIDERED).find(|(_, worker)| has_room(worker)),
             None => {
-                let shunned = || cx.workers.by_load().next().filter(|_| except.is_none());
-                others().next().or_else(shunned).filter(|(_, worker)| has_room(worker))
+                let excluded = || cx.workers.by_load().next().filter(|_| except.is_none());
+                others().next().or_else(excluded).filter(|(_, worker)| has_room(worker))
             }
         };
         Some(found?.0)

@@ -39,18 +39,18 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 
 /// Workers that look healthy to the coordinator, but have failed this query.
 #[derive(Debug, Default)]
-pub struct Suspicions {
+pub struct Exclusions {
     /// Workers with trouble of their own, such as a full or damaged disk. The query does without them.
-    pub shunned: BTreeSet<WorkerId>,
+    pub excluded: BTreeSet<WorkerId>,
     /// Workers that were overtaken by far, and until when they are given no more of the query.
     slow: BTreeMap<WorkerId, Duration>,
-    /// Every worker has been shunned once, so the trouble may well be the query's own.
-    has_shunned_all: bool,
+    /// Every worker has been excluded once, so the trouble may well be the query's own.
+    has_excluded_all: bool,
 }
 
-impl Suspicions {
+impl Exclusions {
     pub fn favours(&self, worker: WorkerId, now: Duration) -> bool {
-        !self.shunned.contains(&worker) && self.slow.get(&worker).is_none_or(|&until| until <= now)
+        !self.excluded.contains(&worker) && self.slow.get(&worker).is_none_or(|&until| until <= now)
     }
 
     /// For the rest of the query, unless no other worker is left.
@@ -84,7 +84,7 @@ impl Run {
             Failure::Worker(error) => error.state == SqlState::DATA_CORRUPTED,
             _ => false,
         };
-        let shunned_before = self.suspicions.shunned.len();
+        let excluded_before = self.exclusions.excluded.len();
         let error = match failure {
             Failure::Query(error) => return self.fail(error),
             Failure::Fatal(_) => return self.poison.suspect(&attempt),
@@ -101,7 +101,7 @@ impl Run {
                 // The coordinator's own failure to fetch a result names no committed output.
                 let own = (writer == id).then_some(attempt.worker);
                 if let Some(holder) = own.or_else(|| self.holder_of(exchange, writer)) {
-                    self.shun(cx, holder);
+                    self.exclude(cx, holder);
                     self.lose_outputs(cx, holder);
                 }
                 unreadable()
@@ -111,7 +111,7 @@ impl Run {
                 // If others can read the file, the trouble is this worker's.
                 let was_found = self.files.was_found(file);
                 if was_found && error.state != SqlState::DATA_CORRUPTED {
-                    self.shun(cx, attempt.worker);
+                    self.exclude(cx, attempt.worker);
                 }
                 self.miss(cx, &attempt, file, error.clone());
                 if !was_found {
@@ -123,7 +123,7 @@ impl Run {
             Failure::Worker(error) => {
                 // Waiting makes no room for a table, so each worker is tried only once.
                 let is_final = error.state == SqlState::DISK_FULL && self.planner.writes_files();
-                if !self.shun(cx, attempt.worker) && is_final {
+                if !self.exclude(cx, attempt.worker) && is_final {
                     return self.fail(error);
                 }
                 // The task has waited in vain for the worker's other tasks to end. They will.
@@ -135,7 +135,7 @@ impl Run {
             Failure::Cancelled => Error::internal(format!("{id} was cancelled by nobody")),
         };
         // A failure that rules out one more worker is that worker's, however many of them there are.
-        if self.suspicions.has_shunned_all || self.suspicions.shunned.len() == shunned_before {
+        if self.exclusions.has_excluded_all || self.exclusions.excluded.len() == excluded_before {
             let most = if is_fault { MAX_FAILURES_BY_FAULTS } else { MAX_FAILURES };
             self.count_failure(cx, &attempt, error, most);
         }
@@ -143,14 +143,14 @@ impl Run {
 
     /// Says whether any worker was left. If not, the trouble was not theirs, and all are tried again
     /// in turn.
-    fn shun(&mut self, cx: &mut Context<'_>, worker: WorkerId) -> bool {
-        self.suspicions.shunned.insert(worker);
+    fn exclude(&mut self, cx: &mut Context<'_>, worker: WorkerId) -> bool {
+        self.exclusions.excluded.insert(worker);
         if self.trusted(cx).next().is_none() {
             cx.workers.readmit(cx.now);
         }
         let any_left = self.trusted(cx).next().is_some();
         if !any_left {
-            (self.suspicions.shunned, self.suspicions.has_shunned_all) = ([worker].into(), true);
+            (self.exclusions.excluded, self.exclusions.has_excluded_all) = ([worker].into(), true);
         }
         any_left
     }
@@ -234,7 +234,7 @@ impl Run {
     /// What a holder that still answers has, and nobody could compute again, is still read from it.
     pub fn lose_outputs(&mut self, cx: &mut Context<'_>, holder: WorkerId) {
         let answers =
-            is(cx, holder, Liveness::Active) && !self.suspicions.shunned.contains(&holder);
+            is(cx, holder, Liveness::Active) && !self.exclusions.excluded.contains(&holder);
         let silent = answers || holder == NOBODY || is(cx, holder, Liveness::Silent);
         let mut moved = Moved::new();
         let lengths = self.ledger.exchanges.iter().map(|(&id, entry)| (id, entry.outputs.len()));

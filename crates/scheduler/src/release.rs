@@ -26,12 +26,12 @@ pub struct Page {
     pub attempt: AttemptId,
     pub holder: WorkerId,
     pub size: Size,
-    pub custody: Custody,
+    pub page_state: PageState,
 }
 
 /// Whether this coordinator has a page's rows. One that has taken the query over has none at first.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Custody {
+pub enum PageState {
     Missing { failed_at: Option<Duration> },
     Fetching,
     Held,
@@ -90,7 +90,7 @@ impl Releases {
     pub fn lacks_a_page(&self) -> bool {
         self.unconsumed
             .iter()
-            .any(|it| !matches!(it.page.custody, Custody::Held | Custody::Delivered))
+            .any(|it| !matches!(it.page.page_state, PageState::Held | PageState::Delivered))
     }
 
     pub fn has_page_on(&self, worker: WorkerId) -> bool {
@@ -102,7 +102,7 @@ impl Releases {
     pub fn lost_among(&self, stage: StageId, waiting: &BTreeSet<usize>) -> Option<usize> {
         let pages =
             self.unconsumed.iter().map(|released| &released.page).chain(self.early.values());
-        let mut lost = pages.filter(|page| matches!(page.custody, Custody::Missing { .. }));
+        let mut lost = pages.filter(|page| matches!(page.page_state, PageState::Missing { .. }));
         lost.find(|page| page.stage == stage && waiting.contains(&page.slice))
             .map(|page| page.slice)
     }
@@ -144,16 +144,18 @@ impl Run {
     /// Gives out the pages that may go. Says whether the client needs nothing more of this owner.
     pub fn deliver(&mut self, cx: &mut Context<'_>) -> bool {
         for Released { page, through, save } in &mut self.releases.unconsumed {
-            match page.custody {
-                Custody::Delivered => continue,
-                Custody::Held if *save <= self.journal.done => page.custody = Custody::Delivered,
+            match page.page_state {
+                PageState::Delivered => continue,
+                PageState::Held if *save <= self.journal.done => {
+                    page.page_state = PageState::Delivered
+                }
                 _ => return false,
             }
             self.releases.first_delivery.get_or_insert(cx.now);
             let (query, attempt) = (self.id, page.attempt);
             cx.actions.push(Action::Release { query, attempt, rows_streamed: *through });
         }
-        !self.journal.lasting || self.releases.unconsumed.is_empty()
+        !self.journal.recoverable || self.releases.unconsumed.is_empty()
     }
 
     /// The client has this many rows, so their workers' copies can go, unless marks go with them.

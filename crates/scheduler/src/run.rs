@@ -9,7 +9,7 @@ use pivotwell_planner::{Command, Planner};
 use pivotwell_protocol::picture::AttemptOutcome;
 use pivotwell_protocol::{
     Adaptation, AttemptId, Counts, Error, Failure, Finished, Order, Payer, PlanVersion, QueryId,
-    Result, Tenure, Totals, WorkerId,
+    Result, Term, Totals, WorkerId,
 };
 
 use crate::event::Action;
@@ -17,8 +17,8 @@ use crate::journal::{Commit, Entry, Journal};
 use crate::ledger::{Attempt, Dismissed, Ledger};
 use crate::missing::MissingFiles;
 use crate::poison::Poison;
-use crate::recovery::Suspicions;
-use crate::release::{Custody, Page, Releases};
+use crate::recovery::Exclusions;
+use crate::release::{Page, PageState, Releases};
 use crate::shares::Shares;
 use crate::slow_holders::Complaints;
 use crate::takeover::Takeover;
@@ -53,7 +53,7 @@ pub struct Run {
     /// `None` under the query's first owner.
     pub takeover: Option<Takeover>,
     pub releases: Releases,
-    pub suspicions: Suspicions,
+    pub exclusions: Exclusions,
     pub poison: Poison,
     pub files: MissingFiles,
     pub complaints: Complaints,
@@ -79,21 +79,21 @@ pub struct Run {
 
 impl Run {
     pub fn new(
-        tenure: Tenure,
+        term: Term,
         planner: Box<Planner>,
         program: bytes::Bytes,
-        lasting: bool,
+        recoverable: bool,
     ) -> Self {
         Self {
-            id: tenure.query,
-            epoch: tenure.epoch,
+            id: term.query,
+            epoch: term.epoch,
             planner,
             program,
             ledger: Ledger::default(),
-            journal: Journal::new(lasting),
+            journal: Journal::new(recoverable),
             takeover: None,
             releases: Releases::default(),
-            suspicions: Suspicions::default(),
+            exclusions: Exclusions::default(),
             poison: Poison::default(),
             files: MissingFiles::default(),
             complaints: Complaints::default(),
@@ -111,8 +111,8 @@ impl Run {
         }
     }
 
-    pub fn tenure(&self) -> Tenure {
-        Tenure { query: self.id, epoch: self.epoch }
+    pub fn term(&self) -> Term {
+        Term { query: self.id, epoch: self.epoch }
     }
 
     pub fn fail(&mut self, error: Error) {
@@ -163,7 +163,7 @@ impl Run {
     /// The planner is told no more. What is left is to get the pages to the client.
     fn finish(&mut self, cx: &mut Context<'_>) {
         self.ending.get_or_insert(Ok(()));
-        if self.journal.lasting {
+        if self.journal.recoverable {
             self.journal.await_save();
         }
         let planned = self.ledger.stages.iter().filter(|(_, entry)| entry.is_planned());
@@ -283,9 +283,9 @@ impl Run {
             .map(|worker| worker.hello.address.clone())
             .unwrap_or_default();
         self.trace.ended(cx.now, id, AttemptOutcome::Committed);
-        if let Some((rivals, copied)) = self.ledger.commit_copy(id, &address) {
+        if let Some((speculative_attempts, copied)) = self.ledger.commit_copy(id, &address) {
             self.enter(cx, &copied);
-            return self.dismiss(cx, rivals);
+            return self.dismiss(cx, speculative_attempts);
         }
         let entry = &self.ledger.stages[&attempt.stage];
         if let Some(places @ [(exchange, position), ..]) =
@@ -314,10 +314,11 @@ impl Run {
         let Commit { attempt: id, stage, slice, worker, .. } = commit;
         // A replay knows no workers.
         let Some(holder) = self.ledger.attempts.get(&id).map(|it| it.worker) else { return };
-        let Some((rivals, first)) = self.ledger.commit(id, address, finished, cx.now) else {
+        let Some((speculative_attempts, first)) = self.ledger.commit(id, address, finished, cx.now)
+        else {
             return;
         };
-        self.dismiss(cx, rivals);
+        self.dismiss(cx, speculative_attempts);
         self.totals.bytes_shuffled += finished.counts.shuffled;
         self.totals.bytes_broadcast += finished.counts.broadcast;
         self.totals.bytes_spilled += finished.counts.spilled;
@@ -333,8 +334,8 @@ impl Run {
             return;
         }
         if self.ledger.stages[&stage].is_result() {
-            let (size, custody) = (finished.outputs[0].size, Custody::Held);
-            self.release(Page { stage, slice, attempt: id, holder, size, custody });
+            let (size, page_state) = (finished.outputs[0].size, PageState::Held);
+            self.release(Page { stage, slice, attempt: id, holder, size, page_state });
         }
         self.consult(cx, |planner| planner.commit(stage, slice, worker, finished));
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use pivotwell_planner::Capacity;
 use pivotwell_protocol::picture::{Picture, Progress};
 use pivotwell_protocol::{
-    Error, Hello, Order, Payer, QueryId, Report, SqlState, Tenure, Totals, UserLimits, WorkerId,
+    Error, Hello, Order, Payer, QueryId, Report, SqlState, Term, Totals, UserLimits, WorkerId,
 };
 
 use crate::admission::{Admission, Elsewhere, Limits, Wait};
@@ -154,8 +154,8 @@ impl Scheduler {
 
     fn handle(&mut self, event: Event, actions: &mut Vec<Action>) {
         match event {
-            Event::Submitted { query, user, planner, program, lasting } => {
-                let run = Run::new(Tenure::first(query), planner, program, lasting);
+            Event::Submitted { query, user, planner, program, recoverable } => {
+                let run = Run::new(Term::first(query), planner, program, recoverable);
                 self.submit(run, user.into(), actions);
                 self.with_run(query, actions, |run, cx| run.enter(cx, &Entry::Started));
             }
@@ -238,7 +238,7 @@ impl Scheduler {
                 for (query, error) in heartbeat.evicted {
                     self.with_run(query, actions, |run, _| run.fail(error));
                 }
-                for (query, holder) in &heartbeat.laggards {
+                for (query, holder) in &heartbeat.slow_sources {
                     self.with_run(*query, actions, |run, cx| run.complain(cx, worker, holder));
                 }
                 for (query, attempt, counts) in &heartbeat.running {
@@ -254,13 +254,11 @@ impl Scheduler {
                     self.shares.divide(used);
                 }
             }
-            Report::Holding { tenure, attempts } => {
-                self.with_run(tenure.query, actions, |run, cx| {
-                    if run.epoch == tenure.epoch {
-                        run.holding(cx, worker, &attempts);
-                    }
-                })
-            }
+            Report::Holding { term, attempts } => self.with_run(term.query, actions, |run, cx| {
+                if run.epoch == term.epoch {
+                    run.holding(cx, worker, &attempts);
+                }
+            }),
             Report::Taken(by) => self.with_run(by.query, actions, |run, _| {
                 if run.epoch < by.epoch {
                     run.fail(Error::taken_over());
@@ -345,7 +343,7 @@ impl Scheduler {
             run.tend_takeover(cx);
             run.look_for_files(cx);
         });
-        self.displace_guests(actions);
+        self.displace_flight_sessions(actions);
         self.even_out_admission(actions);
         self.admit_and_place(actions, usize::MAX);
         self.with_each_run(actions, Run::race_stragglers);
@@ -372,16 +370,16 @@ impl Scheduler {
         }
     }
 
-    /// Takes a place back on each worker that has more long tasks than it has places for guests.
-    fn displace_guests(&mut self, actions: &mut Vec<Action>) {
+    /// Takes a place back on each worker that has more long tasks than it has places for flight sessions.
+    fn displace_flight_sessions(&mut self, actions: &mut Vec<Action>) {
         let started_at = |query, attempt| {
             Some(self.running.get(&query)?.ledger.attempts.get(&attempt)?.started_at)
         };
-        let guests = self
+        let flight_sessions = self
             .workers
             .iter()
-            .filter_map(|(id, it)| Some((id, it.guest_to_displace(started_at)?)));
-        for (worker, (query, attempt)) in guests.collect::<Vec<_>>() {
+            .filter_map(|(id, it)| Some((id, it.flight_session_to_displace(started_at)?)));
+        for (worker, (query, attempt)) in flight_sessions.collect::<Vec<_>>() {
             self.workers.update(worker, |worker| {
                 worker.displaced.retain(|query| self.running.contains_key(query));
                 worker.displaced.insert(query);
@@ -513,11 +511,11 @@ fn reliance(
             !run.ledger.lacks_copies()
                 && workers
                     .by_load()
-                    .any(|(other, _)| other != worker && run.suspicions.favours(other, now))
+                    .any(|(other, _)| other != worker && run.exclusions.favours(other, now))
         };
         let is_forgotten = run.unread_since.is_some_and(|since| now - since >= LONGEST_UNREAD_PIN);
         let at_stake = if is_forgotten { Reliance::Precious } else { Reliance::Irreplaceable };
-        if run.journal.lasting && run.releases.has_page_on(worker) {
+        if run.journal.recoverable && run.releases.has_page_on(worker) {
             return at_stake;
         }
         match run.ledger.relies_on(worker) {

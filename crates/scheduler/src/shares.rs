@@ -72,12 +72,12 @@ struct Account {
 /// The slot time that recent tasks took, and what the planner had expected of them. It prices work on
 /// an idle, fast core, and no cluster at its peak hour is made of those.
 #[derive(Debug, Default)]
-pub struct Dearness {
+pub struct CostCalibration {
     /// The logarithm of the usual ratio.
     level: f64,
 }
 
-impl Dearness {
+impl CostCalibration {
     /// What any task costs, however little it reads.
     const TASK: Duration = Duration::from_millis(1);
     const LEARNING: f64 = 0.01;

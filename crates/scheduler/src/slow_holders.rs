@@ -73,7 +73,7 @@ impl Run {
         let Some(holder) = cx.workers.at(address) else { return };
         if self.complaints.add(reader, holder, cx.workers.count(), cx.now) {
             cx.workers.rest(holder, cx.now);
-            self.suspicions.avoid(holder);
+            self.exclusions.avoid(holder);
             self.do_without(cx, holder);
         }
     }

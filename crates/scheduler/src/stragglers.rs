@@ -2,7 +2,7 @@
 //!
 //! The cluster remembers how each worker's tasks have compared with the others of their stages. A slow
 //! worker is not given a slice that it would end after all the others. An attempt that will end late
-//! all the same gets a rival as soon as that is likely to win. A rival takes an idle slot, or that of
+//! all the same gets a speculative attempt as soon as that is likely to win. A speculative attempt takes an idle slot, or that of
 //! a query which is due far later, so racing costs a crowded cluster little.
 
 use std::time::Duration;
@@ -15,8 +15,8 @@ use crate::workers::Worker;
 
 /// No attempt is raced before it has run this long.
 const SHORTEST_STRAGGLER: Duration = Duration::from_millis(60);
-/// A rival must be expected to take this many times less than the attempt still will.
-const RIVALS_LEAD: f64 = 1.25;
+/// A speculative attempt must be expected to take this many times less than the attempt still will.
+const SPECULATIVE_ATTEMPTS_LEAD: f64 = 1.25;
 /// An attempt that has taken this many times the usual is raced, however close to its end it seems.
 const OVERDUE: f64 = 2.0;
 /// How much of the usual time must pass before an attempt's progress says anything.
@@ -27,7 +27,7 @@ const LAST_WAVE: f64 = 1.5;
 /// cluster has so many slots for each.
 const CHEAP_SLICE: Duration = Duration::from_millis(50);
 const SLOTS_FOR_A_GUESS: usize = 24;
-/// A rival takes the core of a query only if that is due this many times later.
+/// A speculative attempt takes the core of a query only if that is due this many times later.
 const FAR_LATER: u32 = 16;
 /// Shorter tasks, and stages with fewer commits, tell nothing of a worker.
 const SHORTEST_TELLING: Duration = Duration::from_millis(10);
@@ -85,15 +85,15 @@ impl StageEntry {
     }
 
     /// The most that a slice should take, if none has committed and it is too small for a needless
-    /// rival to matter.
+    /// speculative attempt to matter.
     fn guess(&self, slice: usize, cx: &Context<'_>) -> Option<f64> {
-        let expected = cx.workers.dearness.expect(self.stage.usual);
+        let expected = cx.workers.cost_calibration.expect(self.stage.usual);
         let cheap = expected < CHEAP_SLICE && !self.stage.slices[slice].slice.is_far();
         let few = self.slices.len() * SLOTS_FOR_A_GUESS <= cx.workers.slots() as usize;
         (cheap && few && self.is_planned()).then_some(CHEAP_SLICE.as_secs_f64())
     }
 
-    /// The seconds that an attempt is expected still to take, if a rival would be well ahead of that.
+    /// The seconds that an attempt is expected still to take, if a speculative attempt would be well ahead of that.
     fn lateness(&self, attempt: &Attempt, cx: &Context<'_>) -> Option<f64> {
         let (slice, age) = (&self.slices[attempt.slice], cx.now - attempt.started_at);
         let alone = matches!(&slice.state, Slice::Running { attempts } if attempts.len() == 1);
@@ -108,16 +108,16 @@ impl StageEntry {
             _ => usual * cx.workers.get(attempt.worker)?.slowness.factor(),
         };
         let left = (whole - age).max(if age > usual * OVERDUE { age } else { 0.0 });
-        (left > usual * RIVALS_LEAD).then_some(left)
+        (left > usual * SPECULATIVE_ATTEMPTS_LEAD).then_some(left)
     }
 }
 
 impl Run {
     /// Compares the worker of an attempt that is about to commit with the others, and those of its
-    /// rivals with it.
+    /// speculative attempts with it.
     pub fn judge(&mut self, cx: &mut Context<'_>, won: &Attempt, counts: &Counts) {
         let entry = &self.ledger.stages[&won.stage];
-        cx.workers.dearness.observe(entry.stage.usual, counts.busy);
+        cx.workers.cost_calibration.observe(entry.stage.usual, counts.busy);
         if entry.timing.commits >= FEWEST_TELLING
             && let Some(usual) = entry.usual(won.slice, entry.timing.busy.as_secs_f64())
             && usual > SHORTEST_TELLING.as_secs_f64()
@@ -126,8 +126,10 @@ impl Run {
             cx.workers.update(won.worker, |worker| worker.slowness.observe(factor));
         }
         let Slice::Running { attempts } = &entry.slices[won.slice].state else { return };
-        for lost in attempts.iter().map(|rival| &self.ledger.attempts[rival]) {
-            self.suspicions.compare(won, lost, cx.now);
+        for lost in
+            attempts.iter().map(|speculative_attempt| &self.ledger.attempts[speculative_attempt])
+        {
+            self.exclusions.compare(won, lost, cx.now);
             if lost.started_at < won.started_at {
                 let factor = (cx.now - lost.started_at).div_duration_f64(cx.now - won.started_at);
                 cx.workers.update(lost.worker, |worker| worker.slowness.observe(factor));
@@ -135,7 +137,7 @@ impl Run {
         }
     }
 
-    /// Gives rivals to the attempts that will end last.
+    /// Gives speculative attempts to the attempts that will end last.
     pub fn race_stragglers(&mut self, cx: &mut Context<'_>) {
         if self.files.hold_up_the_query()
             || self.journal.has_unsaved_pivot()
@@ -143,7 +145,7 @@ impl Run {
         {
             return;
         }
-        // An attempt may have all that it needs of an output which a rival could no longer read.
+        // An attempt may have all that it needs of an output which a speculative attempt could no longer read.
         let is_whole = |id| self.ledger.exchanges.get(id).is_none_or(|it| it.lost.is_empty());
         let raceable = |it: &&Attempt| self.ledger.stages[&it.stage].reads.iter().all(is_whole);
         let late = self.ledger.attempts.values().filter(raceable).filter_map(|attempt| {
@@ -154,7 +156,7 @@ impl Run {
         for (_, attempt) in late {
             let wanted = |id, it: &Worker| {
                 id != attempt.worker
-                    && self.suspicions.favours(id, cx.now)
+                    && self.exclusions.favours(id, cx.now)
                     && it.slowness.factor() < LAST_WAVE
             };
             let due = |query| cx.shares.rank(query, cx.workers.slots()).0;

@@ -14,14 +14,14 @@ use std::time::Duration;
 
 use pivotwell_planner::Planner;
 use pivotwell_protocol::{
-    AttemptId, Error, Failure, Order, Result, Rows, SqlState, Tenure, WorkerId,
+    AttemptId, Error, Failure, Order, Result, Rows, SqlState, Term, WorkerId,
 };
 
 use crate::claims::Claims;
 use crate::event::Action;
 use crate::journal::{Commit, Entry};
 use crate::ledger::{Attempt, Slice};
-use crate::release::{Custody, Page};
+use crate::release::{Page, PageState};
 use crate::run::{Context, Run};
 use crate::workers::Liveness;
 
@@ -55,14 +55,13 @@ pub struct Takeover {
 impl Replayed {
     /// `planner` is as it was made, and `saves` are all parts of the journal, in order.
     pub fn new(
-        tenure: Tenure,
+        term: Term,
         planner: Box<Planner>,
         program: bytes::Bytes,
         saves: &[bytes::Bytes],
         client: Option<Rows>,
     ) -> Result<Self> {
-        let (mut run, mut takeover) =
-            (Run::new(tenure, planner, program, true), Takeover::default());
+        let (mut run, mut takeover) = (Run::new(term, planner, program, true), Takeover::default());
         let (workers, shares, actions) = &mut Default::default();
         let cx = &mut Context { now: Duration::ZERO, workers, shares, actions };
         for mut rest in saves.iter().map(|save| &save[..]) {
@@ -85,7 +84,7 @@ impl Replayed {
         run.journal.caught_up(saves.len() as u32);
         run.releases.all_saved();
         run.forget_pages();
-        run.ledger.next_attempt = run.ledger.next_attempt.max(tenure.first_attempt());
+        run.ledger.next_attempt = run.ledger.next_attempt.max(term.first_attempt());
         run.takeover = Some(takeover);
         Ok(Self(run))
     }
@@ -124,7 +123,7 @@ impl Run {
 
     fn forget_pages(&mut self) {
         for (page, _) in self.releases.pages() {
-            page.custody = Custody::Missing { failed_at: None };
+            page.page_state = PageState::Missing { failed_at: None };
         }
     }
 
@@ -198,7 +197,7 @@ impl Run {
         let Some(client) = client else { return };
         let missing = self.releases.pages().filter_map(|(page, before)| {
             let untouched = before.is_none_or(|before| before >= client);
-            matches!(page.custody, Custody::Missing { .. }).then_some((*page, untouched))
+            matches!(page.page_state, PageState::Missing { .. }).then_some((*page, untouched))
         });
         let (missing, starts) = (missing.collect::<Vec<_>>(), self.starts);
         for (page, untouched) in missing {
@@ -209,7 +208,7 @@ impl Run {
     }
 
     fn recover_page(&mut self, cx: &mut Context<'_>, page: Page, untouched: bool) {
-        let Custody::Missing { failed_at } = page.custody else { return };
+        let PageState::Missing { failed_at } = page.page_state else { return };
         let entry = &self.ledger.stages[&page.stage];
         let replaceable = untouched && (entry.stage.repeatable || self.totals.rows_streamed.0 == 0);
         let holder = cx.workers.get(page.holder).filter(|it| it.liveness == Liveness::Active);
@@ -224,7 +223,7 @@ impl Run {
                 rows: page.size.rows,
                 inline: None,
             });
-            self.with_page(page.attempt, |page| page.custody = Custody::Fetching);
+            self.with_page(page.attempt, |page| page.page_state = PageState::Fetching);
         } else if replaceable {
             self.replace_page(cx, page);
         } else if !self.waits_for(cx, page.attempt) {
@@ -247,9 +246,9 @@ impl Run {
             return self.fail(page_lost());
         }
         self.enter(cx, &Entry::Replaced { lost: page.attempt, by: output.attempt });
-        let custody = Custody::Missing { failed_at: None };
+        let page_state = PageState::Missing { failed_at: None };
         self.with_page(output.attempt, |page| {
-            (page.holder, page.custody) = (output.holder, custody)
+            (page.holder, page.page_state) = (output.holder, page_state)
         });
     }
 
@@ -262,13 +261,14 @@ impl Run {
     ) -> bool {
         let Some(takeover) = &mut self.takeover else { return false };
         let mut fetching = self.releases.pages().map(|(page, _)| page);
-        let Some(page) = fetching.find(|it| it.attempt == id && it.custody == Custody::Fetching)
+        let Some(page) =
+            fetching.find(|it| it.attempt == id && it.page_state == PageState::Fetching)
         else {
             return false;
         };
-        page.custody = match outcome {
-            Ok(()) => Custody::Held,
-            Err(_) => Custody::Missing { failed_at: Some(now) },
+        page.page_state = match outcome {
+            Ok(()) => PageState::Held,
+            Err(_) => PageState::Missing { failed_at: Some(now) },
         };
         drop(fetching);
         takeover.failed_fetches += u32::from(outcome.is_err());
@@ -288,10 +288,10 @@ impl Run {
     /// Sends a worker the program, unless it has it.
     pub fn open(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
         if self.opened.insert(worker) {
-            let (program, lasting) = (self.program.clone(), self.journal.lasting);
+            let (program, recoverable) = (self.program.clone(), self.journal.recoverable);
             cx.send(
                 worker,
-                Order::Open { tenure: self.tenure(), program, lasting, payer: self.payer.clone() },
+                Order::Open { term: self.term(), program, recoverable, payer: self.payer.clone() },
             );
         }
     }

@@ -12,7 +12,7 @@ use pivotwell_protocol::{
 use crate::links::{Links, choose_detours};
 use crate::patience::{self, Patience};
 use crate::restarts::LONGEST_RESTART;
-use crate::shares::Dearness;
+use crate::shares::CostCalibration;
 use crate::shares::Shares;
 use crate::slow_holders::Rests;
 use crate::stragglers::Slowness;
@@ -27,8 +27,8 @@ const MOST_STALLED_QUERIES: usize = 3;
 /// A task that has run for between one and two of these may well run for hours.
 const TIME_TO_LINGER: Duration = Duration::from_secs(1);
 /// So many users at once can keep a place beside such tasks.
-const MOST_GUESTS: usize = 16;
-/// So many more get in. When the task of one lingers too, the oldest guest loses its place.
+const MOST_FLIGHT_SESSIONS: usize = 16;
+/// So many more get in. When the task of one lingers too, the oldest flight session loses its place.
 const MOST_NEWCOMERS: usize = 4;
 const READMITTED_FOR: Duration = Duration::from_secs(30);
 /// News of links comes in bursts, and a part of a burst may point at the wrong workers.
@@ -92,7 +92,7 @@ pub struct Workers {
     restarting: BTreeMap<String, Duration>,
     slots: u32,
     tasks_sent: u64,
-    pub dearness: Dearness,
+    pub cost_calibration: CostCalibration,
     patience: Patience,
     by_address: BTreeMap<String, WorkerId>,
     links: Links,
@@ -152,7 +152,7 @@ impl Worker {
             && !self.stalled.contains(&query)
             && own_stalled.count() < MOST_STALLED_QUERIES
             || self.sole_user(shares).is_some_and(|sole| Some(sole) != user)
-            || (self.running.len() < self.most_tasks() + MOST_GUESTS
+            || (self.running.len() < self.most_tasks() + MOST_FLIGHT_SESSIONS
                 || !self.displaced.contains(&query))
                 && self.running.iter().all(|task| shares.user(task.0) != user)
                 && self.is_jammed_for(query, shares)
@@ -172,18 +172,18 @@ impl Worker {
         let mut sooner = (self.running.difference(&self.lingering))
             .filter(|task| shares.rank(task.0, 1) <= shares.rank(query, 1));
         self.takes_work()
-            && self.running.len() < self.most_tasks() + MOST_GUESTS + MOST_NEWCOMERS
+            && self.running.len() < self.most_tasks() + MOST_FLIGHT_SESSIONS + MOST_NEWCOMERS
             && self.lingering.intersection(&self.running).nth(slots - 1).is_some()
             && sooner.nth(slots - 1).is_none()
     }
 
-    /// The oldest guest's task, if newcomers have come to stay. The oldest tasks of all are never
+    /// The oldest flight session's task, if newcomers have come to stay. The oldest tasks of all are never
     /// disturbed. `started_at` knows only the attempts that have not been cancelled.
-    pub(crate) fn guest_to_displace(
+    pub(crate) fn flight_session_to_displace(
         &self,
         started_at: impl Fn(QueryId, AttemptId) -> Option<Duration>,
     ) -> Option<(QueryId, AttemptId)> {
-        let most = self.most_tasks() + MOST_GUESTS;
+        let most = self.most_tasks() + MOST_FLIGHT_SESSIONS;
         if self.lingering.len() <= most {
             return None;
         }
@@ -194,7 +194,7 @@ impl Worker {
         (by_age.len() > most).then(|| by_age[self.most_tasks()].1)
     }
 
-    /// Besides those of guests.
+    /// Besides those of flight sessions.
     fn most_tasks(&self) -> usize {
         3 * self.hello.slots.max(1) as usize + 2
     }

@@ -10,7 +10,7 @@ use pivotwell_simulator::timed::{Arrivals, Cluster, Ended, Kind, PEAK_HOUR, Setu
 use rayon::prelude::*;
 
 const RUSH: Arrivals = Arrivals::Clients(200);
-const LASTING: Duration = Duration::from_secs(60);
+const RECOVERABLE: Duration = Duration::from_secs(60);
 /// A slowdown is over the query's time alone, or over this if that is more.
 const FLOOR: Duration = Duration::from_millis(100);
 
@@ -56,7 +56,9 @@ fn note(figures: &mut Figures, name: impl ToString, figure: f64) {
 }
 
 fn alone(cluster: &mut Cluster, figures: &mut Figures) {
-    for kind in [Kind::Star, Kind::Sieve, Kind::Sieve, Kind::Sieve, Kind::Join, Kind::Lookup] {
+    for kind in
+        [Kind::Star, Kind::RowFilter, Kind::RowFilter, Kind::RowFilter, Kind::Join, Kind::Lookup]
+    {
         let ended = cluster.alone(kind);
         note(figures, format!("{kind:?}: seconds"), ended.took.as_secs_f64());
     }
@@ -64,7 +66,7 @@ fn alone(cluster: &mut Cluster, figures: &mut Figures) {
 
 fn steady(cluster: &mut Cluster, figures: &mut Figures) {
     let began = cluster.now;
-    let answered = cluster.peak_hour(Arrivals::Clients(24), LASTING).len();
+    let answered = cluster.peak_hour(Arrivals::Clients(24), RECOVERABLE).len();
     let capacity = answered as f64 / (cluster.now - began).as_secs_f64();
     peak_hour(cluster, figures, Arrivals::PerSecond(0.6 * capacity));
 }
@@ -73,7 +75,7 @@ fn peak_hour(cluster: &mut Cluster, figures: &mut Figures, arrivals: Arrivals) {
     let mut best = |kind| (0..3).map(|_| cluster.alone(kind).took).min().unwrap_or_default();
     let alone: BTreeMap<_, _> = PEAK_HOUR.iter().map(|&(kind, _)| (kind, best(kind))).collect();
     let began = cluster.now;
-    let all = cluster.peak_hour(arrivals, LASTING);
+    let all = cluster.peak_hour(arrivals, RECOVERABLE);
     note(figures, "queries a second", all.len() as f64 / (cluster.now - began).as_secs_f64());
     for Ended { kind, took } in all {
         let slowdown = took.div_duration_f64(alone[&kind].max(FLOOR));

@@ -143,7 +143,7 @@ impl Execution<'_> {
                     .take(fetch.unwrap_or(u64::MAX) as usize)
                     .collect()
             }
-            Operator::Window(_) | Operator::Shortlist(_) | Operator::Unnest { .. } => {
+            Operator::Window(_) | Operator::TopN(_) | Operator::Unnest { .. } => {
                 panic!("no simulated query has {operator:?}")
             }
         }

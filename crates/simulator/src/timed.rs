@@ -96,8 +96,8 @@ impl Cluster {
     }
 
     /// The peak hour's queries arrive for so long, and are then waited for.
-    pub fn peak_hour(&mut self, arrivals: Arrivals, lasting: Duration) -> Vec<Ended> {
-        let (end, mut ended) = (self.now + lasting, Vec::new());
+    pub fn peak_hour(&mut self, arrivals: Arrivals, recoverable: Duration) -> Vec<Ended> {
+        let (end, mut ended) = (self.now + recoverable, Vec::new());
         while self.now < end || !self.cases.is_empty() {
             let arrives = match arrivals {
                 _ if self.now >= end => false,
@@ -122,7 +122,7 @@ impl Cluster {
             (self.next_query.advance(), self.tables.draw(kind, &mut self.random));
         let planner = Box::new(Planner::new(asked, Settings::default(), capacity));
         let (user, program) = (format!("user {}", query.0 % USERS), Default::default());
-        self.events.push(Event::Submitted { query, user, planner, program, lasting: false });
+        self.events.push(Event::Submitted { query, user, planner, program, recoverable: false });
         self.cases.insert(query, (case, self.now));
     }
 

@@ -1,10 +1,7 @@
 //! SQL on both sides of the planner: tables and their statistics, the lowering of a logical plan to
 //! ids, and the compiling of a fragment back into a physical plan.
 
-pub mod compile;
-mod generator;
 pub mod lower;
-pub mod program;
 mod selectivity;
 mod statistics;
 pub mod system;

@@ -10,19 +10,18 @@
 mod aggregate;
 mod barrier;
 mod definitions;
-mod effects;
 mod join;
 mod listings;
 mod order;
 mod scan;
 mod sharing;
-mod shortlist;
 mod snapshot;
 mod spans;
 #[cfg(test)]
 pub(crate) mod testing;
 #[cfg(test)]
 mod tests;
+mod top_n;
 mod unnest;
 mod window;
 
@@ -38,13 +37,13 @@ use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Projection, Recursiv
 use itertools::Itertools;
 use pivotwell_dialect::barrier::{conceal_for, hidden_view, leaks_if_reordered, outline};
 use pivotwell_dialect::{defer_errors, to_error};
+use pivotwell_executor::effects::is_fallible;
 use pivotwell_planner::query::{Filing, Query, Relation};
 use pivotwell_protocol::{ColumnId, Rows, TableId, Target, Value};
 
 use self::definitions::Definitions;
-pub(crate) use self::effects::is_fallible;
-use crate::program::{self, Program};
 use crate::selectivity::Profile;
+use pivotwell_executor::program::{self, Program};
 
 #[derive(Clone, Debug)]
 pub struct Lowered {
@@ -60,7 +59,7 @@ pub struct Lowered {
 
 impl Lowered {
     /// Has its rows written to `target` as the columns of `schema`, by position. Its result is then
-    /// the [files](pivotwell_operators::write::written_files) that hold them.
+    /// the [files](pivotwell_formats::write::written_files) that hold them.
     pub fn writing(
         mut self,
         target: Target,
@@ -225,7 +224,7 @@ impl Lowering {
 
     fn filter(&mut self, mut node: Node, predicate: Expr) -> Result<Node> {
         for conjunct in split_conjunction_owned(predicate) {
-            shortlist::note(&conjunct, &mut node.relation, &self.definitions.program);
+            top_n::note(&conjunct, &mut node.relation, &self.definitions.program);
             let predicate = self.definitions.predicate(conjunct)?;
             node.relation = Relation::Filter { input: Box::new(node.relation), predicate };
         }

@@ -18,8 +18,8 @@ use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 use pivotwell_protocol::ColumnId;
 
-pub(crate) use self::profile::{Profile, checked_operation};
-use crate::program;
+pub(crate) use self::profile::Profile;
+use pivotwell_executor::program;
 
 /// With fewer passing rows than this, a sample only bounds the share.
 const TELLING_HITS: usize = 8;

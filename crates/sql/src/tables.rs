@@ -5,7 +5,6 @@
 //! statement: it is never taken for a smaller one.
 
 mod access;
-mod cast;
 mod constraints;
 mod create;
 mod creation;
@@ -27,7 +26,6 @@ mod managed;
 mod namespace;
 mod options;
 mod pinned;
-mod print;
 pub mod remote;
 mod schema;
 mod search;
@@ -52,11 +50,12 @@ use parking_lot::Mutex;
 use pivotwell_catalog::{Catalog, Scope, Table};
 pub use pivotwell_catalog::{ColumnStatistics, Statistics};
 use pivotwell_dialect::{CATALOG, SCHEMA};
-use pivotwell_operators::storage::Tails;
+pub use pivotwell_executor::cast::cast;
+pub use pivotwell_executor::print::print;
+use pivotwell_formats::storage::Tails;
 use pivotwell_protocol::{Error, Format, Result, SqlState};
 
 use access::Places;
-pub(crate) use cast::cast;
 pub use creation::{Creation, Source};
 pub use export::{Outlet, Staging};
 pub(crate) use health::rows_in;
@@ -67,9 +66,6 @@ pub use listing::{Pruned, Selection};
 use namespace::{Namespace, Schemas};
 pub use options::Options;
 pub use pinned::PinnedTable;
-pub use print::print;
-pub(crate) use schema::column_type;
-pub(crate) use schema::fits;
 use search::Search;
 pub use stored::{FileCounts, StoredFiles, file_schema, grown};
 
@@ -285,7 +281,10 @@ impl std::fmt::Debug for Tables {
 
 fn with_generator(base: SessionState) -> SessionState {
     let mut builder = SessionStateBuilder::new_from_existing(base);
-    builder.table_functions().get_or_insert_default().extend([crate::generator::function()]);
+    builder
+        .table_functions()
+        .get_or_insert_default()
+        .extend([pivotwell_executor::generator::function()]);
     builder.build()
 }
 

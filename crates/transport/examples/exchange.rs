@@ -11,7 +11,7 @@ use datafusion::execution::memory_pool::UnboundedMemoryPool;
 use futures::TryStreamExt;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
-use pivotwell_operators::exchange::{ExchangeReader, OutputStore, Request, compact_bytes};
+use pivotwell_exchange::{ExchangeReader, OutputStore, Request, compact_bytes};
 use pivotwell_protocol::{
     AttemptId, BUCKETS, Blocks, Bytes, ColumnId, ExchangeId, Layout, Manifest, OutputLocation,
     QueryId, Selection, Sink, SortKey,

@@ -286,7 +286,7 @@ impl<Out, In: DeserializeOwned> Decoder for Postcard<Out, In> {
 
 #[cfg(test)]
 mod tests {
-    use pivotwell_protocol::{Bytes, Heartbeat, QueryId, Tenure};
+    use pivotwell_protocol::{Bytes, Heartbeat, QueryId, Term};
 
     use super::*;
 
@@ -327,9 +327,9 @@ mod tests {
         assert_eq!(link.reports.next().await, Some(beat));
 
         let large = Order::Open {
-            tenure: Tenure::first(QueryId(7)),
+            term: Term::first(QueryId(7)),
             program: vec![3; 20 << 20].into(),
-            lasting: false,
+            recoverable: false,
             payer: Default::default(),
         };
         link.orders.send(large.clone()).unwrap();

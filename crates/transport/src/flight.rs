@@ -17,7 +17,7 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pivotwell_operators::exchange::Request;
+use pivotwell_exchange::Request;
 use pivotwell_protocol::FileCall;
 
 pub use client::Client;

@@ -33,7 +33,7 @@ use crate::handshake;
 
 /// How much a peer may send ahead of its reader, on one stream and on one connection. The second
 /// is far larger, so that a few streams whose readers are busy cannot stall the others.
-const STREAM_WINDOW_BYTES: u32 = pivotwell_operators::exchange::STREAM_WINDOW_BYTES as u32;
+const STREAM_WINDOW_BYTES: u32 = pivotwell_exchange::STREAM_WINDOW_BYTES as u32;
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 
 /// A peer is heard only when a whole frame has arrived, so on a slow link a large one is silence.

@@ -13,18 +13,18 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use pivotwell_containment::{Breach, Sandbox, restart};
 use pivotwell_dialect::size;
-use pivotwell_operators::failure::raise;
+use pivotwell_executor::compile::{NARROW_BATCH_ROWS, Progress, TaskEnv, compile};
+use pivotwell_executor::program::Program;
 use pivotwell_operators::join::JoinTable;
 use pivotwell_protocol::{
     AttemptId, Bytes, Error, ExchangeId, Failure, Finished, Manifest, Piece, SqlState, StageId,
     Task, Wear,
 };
-use pivotwell_sql::compile::{NARROW_BATCH_ROWS, Progress, Surroundings, compile};
-use pivotwell_sql::program::Program;
+use pivotwell_runtime::failure::raise;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
-use crate::broadcast::{Shelf, Supply};
+use crate::broadcast::{BroadcastCache, Supply};
 use crate::engine::{breach_to_failure, to_failure, unwound};
 use crate::memory::{Company, Seat};
 use crate::node::Node;
@@ -54,7 +54,7 @@ pub struct OpenQuery {
     encoded: bytes::Bytes,
     /// Decoded by the first attempt, so that the loop that sends heartbeats never computes.
     program: Arc<ProgramCache>,
-    pub shelf: Arc<Shelf>,
+    pub broadcast_cache: Arc<BroadcastCache>,
     due: Arc<Due>,
     decoders: Arc<Semaphore>,
     /// Of the stages whose rows have proved too wide for full batches.
@@ -69,7 +69,7 @@ impl OpenQuery {
             user,
             encoded: program,
             program: node.new_program_cache(),
-            shelf: node.new_shelf(),
+            broadcast_cache: node.new_broadcast_cache(),
             due: Arc::default(),
             decoders: Arc::new(Semaphore::new(node.hello.slots as usize)),
             batch_rows: Mutex::default(),
@@ -325,7 +325,7 @@ impl Attempt {
         batch_rows: usize,
         frugal: bool,
     ) -> datafusion::common::Result<Finished> {
-        let surroundings = Surroundings {
+        let task_env = TaskEnv {
             query: self.task.query,
             program,
             manifests: self.manifests.clone(),
@@ -337,14 +337,14 @@ impl Attempt {
             batch_rows,
             frugal,
         };
-        let supply = Supply { surroundings, bytes_read: self.progress.broadcast.clone() };
-        let lending = self.query.shelf.lend(&self.task.fragment, &supply);
+        let supply = Supply { task_env, bytes_read: self.progress.broadcast.clone() };
+        let lending = self.query.broadcast_cache.lend(&self.task.fragment, &supply);
         let loan = self.cancelled.run_until_cancelled(lending).await;
         let loan = loan.unwrap_or(Err(Failure::Cancelled)).map_err(raise)?;
-        let plan = compile(&self.task, &supply.surroundings, &loan.broadcasts, &self.progress)?;
+        let plan = compile(&self.task, &supply.task_env, &loan.broadcasts, &self.progress)?;
         let context =
             node.context(self.task.query, pool, batch_rows, self.progress.spilled.clone())?;
-        node.engine.run(&self.task, plan, context, &self.cancelled).await
+        crate::engine::run(&self.task, plan, context, &self.cancelled).await
     }
 
     /// If a large broadcast took the room, the join can do without. Otherwise nothing is left to

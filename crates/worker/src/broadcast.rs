@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use futures::future::{try_join, try_join_all};
+use pivotwell_executor::compile::{Broadcasts, TaskEnv};
 use pivotwell_operators::join::JoinTable;
 use pivotwell_operators::runtime_filter::KeyFilter;
 use pivotwell_protocol::{BroadcastId, Failure, Fragment, Join, RuntimeFilter};
-use pivotwell_sql::compile::{Broadcasts, Surroundings};
 
 use crate::engine::to_failure;
 use crate::memory::{Governor, Grant};
@@ -18,7 +18,7 @@ use crate::once::Once;
 
 type Held<T> = (Arc<T>, Arc<Grant>);
 
-pub struct Shelf {
+pub struct BroadcastCache {
     governor: Arc<Governor>,
     tables: Once<Held<JoinTable>>,
     filters: Once<Option<Held<KeyFilter>>>,
@@ -34,11 +34,11 @@ pub struct Loan {
 /// How a task would read a side, should it be the one to build from it.
 #[derive(Clone)]
 pub struct Supply {
-    pub surroundings: Surroundings,
+    pub task_env: TaskEnv,
     pub bytes_read: Arc<AtomicU64>,
 }
 
-impl Shelf {
+impl BroadcastCache {
     pub fn new(governor: Arc<Governor>) -> Self {
         Self { governor, tables: Once::default(), filters: Once::default() }
     }
@@ -66,7 +66,7 @@ impl Shelf {
         Ok(loan)
     }
 
-    /// Returns what was on the shelf, for the caller to drop where that may take a while.
+    /// Returns what was on the broadcast cache, for the caller to drop where that may take a while.
     pub fn release(&self, id: BroadcastId) -> impl Send + use<> {
         (self.tables.release(id), self.filters.release(id))
     }
@@ -105,13 +105,13 @@ impl Shelf {
 async fn build_table(
     join: Join,
     governor: Arc<Governor>,
-    Supply { surroundings, bytes_read }: Supply,
+    Supply { task_env, bytes_read }: Supply,
 ) -> Result<Held<JoinTable>, Failure> {
     let needed = JoinTable::memory_needed(join.build.size);
     let refusal = |available| Failure::Refused { join: join.id, needed, available };
     let mut grant = governor.grant(needed).map_err(refusal)?;
 
-    let side = surroundings.read(&join.build.side, &join.build.columns, &bytes_read);
+    let side = task_env.read(&join.build.side, &join.build.columns, &bytes_read);
     let table = JoinTable::build(&join.keys, side.map_err(to_failure)?.stream()).await;
     let table = table.map_err(to_failure)?;
     grant.settle(table.memory());
@@ -121,13 +121,13 @@ async fn build_table(
 async fn build_filter(
     filter: RuntimeFilter,
     governor: Arc<Governor>,
-    Supply { surroundings, bytes_read }: Supply,
+    Supply { task_env, bytes_read }: Supply,
 ) -> Result<Option<Held<KeyFilter>>, Failure> {
     let needed = KeyFilter::memory_needed(filter.rows);
     let Ok(mut grant) = governor.grant(needed) else {
         return Ok(None);
     };
-    let keys = surroundings.read(&filter.side, &[filter.key], &bytes_read).map_err(to_failure)?;
+    let keys = task_env.read(&filter.side, &[filter.key], &bytes_read).map_err(to_failure)?;
     let built = KeyFilter::build(keys.stream(), filter.rows).await.map_err(to_failure)?;
     grant.settle(built.memory());
     Ok(Some((Arc::new(built), Arc::new(grant))))

@@ -17,11 +17,11 @@ use std::time::Instant;
 
 use futures::{FutureExt, Stream, StreamExt};
 use pivotwell_containment::Sandbox;
+use pivotwell_executor::compile::Progress;
 use pivotwell_protocol::{
     AttemptId, Error, ExchangeId, Failure, Finished, Heartbeat, Manifest, Order, Pace, QueryId,
-    Report, Result, SqlState, Task, Tenure,
+    Report, Result, SqlState, Task, Term,
 };
-use pivotwell_sql::compile::Progress;
 use pivotwell_transport::socket;
 use tokio::sync::mpsc;
 use tokio::task::{self, JoinError, JoinSet};
@@ -65,13 +65,13 @@ struct Incarnation {
     pin: Option<Pin>,
     /// When this coordinator was last told of the worker's links.
     links_told: Option<Instant>,
-    /// The tenures that have displaced another, which may be this coordinator's.
-    displaced: mpsc::UnboundedReceiver<Tenure>,
+    /// The terms that have displaced another, which may be this coordinator's.
+    displaced: mpsc::UnboundedReceiver<Term>,
 }
 
 struct Query {
-    tenure: Tenure,
-    lasting: bool,
+    term: Term,
+    recoverable: bool,
     open: Arc<OpenQuery>,
     manifests: Arc<HashMap<ExchangeId, Arc<Manifest>>>,
     closed: CancellationToken,
@@ -88,7 +88,7 @@ struct Running {
 impl Incarnation {
     fn new(node: Arc<Node>, reports: mpsc::Sender<Report>) -> Self {
         let (queries, attempts, running, links_told) = Default::default();
-        let (heartbeats, displaced) = (heartbeats(Pace::default()), node.tenures.listen());
+        let (heartbeats, displaced) = (heartbeats(Pace::default()), node.terms.listen());
         Self {
             node,
             reports,
@@ -129,10 +129,10 @@ impl Incarnation {
     fn take(&mut self, order: Order) -> Result<()> {
         self.notice_displacement()?;
         match order {
-            Order::Open { tenure, program, lasting, payer } => {
+            Order::Open { term, program, recoverable, payer } => {
                 let user = payer.user.clone();
-                self.node.disk.enroll(tenure.query, payer);
-                return self.open(tenure, program, user, lasting);
+                self.node.disk.enroll(term.query, payer);
+                return self.open(term, program, user, recoverable);
             }
             Order::Seal { query, manifest } => {
                 if let Some(query) = self.queries.get_mut(&query) {
@@ -143,7 +143,7 @@ impl Incarnation {
                 self.heartbeats = heartbeats(pace);
                 socket::set_patience(pace.patience);
                 if pace != Pace::default() {
-                    crate::courtesy::ask_for();
+                    crate::thread_priority::ask_for();
                 }
             }
             Order::Coordinators(listed) => self.node.coordinators.list(listed),
@@ -154,7 +154,8 @@ impl Incarnation {
             Order::Run(task) => return self.start(task),
             Order::Cancel { query, attempt } => self.cancel(query, attempt),
             Order::Release { query, broadcast } => {
-                let released = self.queries.get(&query).map(|it| it.open.shelf.release(broadcast));
+                let released =
+                    self.queries.get(&query).map(|it| it.open.broadcast_cache.release(broadcast));
                 self.node.tidy(move |_| drop(released));
             }
             Order::Close { query } => self.close(query, true),
@@ -165,27 +166,27 @@ impl Incarnation {
 
     fn open(
         &mut self,
-        tenure: Tenure,
+        term: Term,
         program: bytes::Bytes,
         user: String,
-        lasting: bool,
+        recoverable: bool,
     ) -> Result<()> {
         let closed = CancellationToken::new();
-        if lasting && let Err(later) = self.node.tenures.open(tenure, closed.clone()) {
+        if recoverable && let Err(later) = self.node.terms.open(term, closed.clone()) {
             return self.send(Report::Taken(later));
         }
         let (open, manifests) =
             (Arc::new(OpenQuery::new(program, user, &self.node)), Arc::default());
         let earlier =
-            self.queries.insert(tenure.query, Query { tenure, lasting, open, manifests, closed });
+            self.queries.insert(term.query, Query { term, recoverable, open, manifests, closed });
         if let Some(earlier) = earlier {
             self.node.tidy(move |_| drop(earlier));
         }
-        if tenure.epoch == 0 {
+        if term.epoch == 0 {
             return Ok(());
         }
-        let attempts = self.node.store.finished_before(tenure.query, tenure.first_attempt());
-        self.send(Report::Holding { tenure, attempts })
+        let attempts = self.node.store.finished_before(term.query, term.first_attempt());
+        self.send(Report::Holding { term, attempts })
     }
 
     /// Unless it has `ended`, a query that can be taken over keeps its outputs.
@@ -193,10 +194,10 @@ impl Incarnation {
         let Some(query) = self.queries.remove(&id) else { return };
         query.closed.cancel();
         self.node.disk.forget(id);
-        self.node.tenures.leave(query.tenure, ended);
+        self.node.terms.leave(query.term, ended);
         self.node.tidy(move |store| {
-            if ended || !query.lasting {
-                store.discard_through(id, query.tenure.last_attempt());
+            if ended || !query.recoverable {
+                store.discard_through(id, query.term.last_attempt());
             }
             drop(query);
         });
@@ -209,8 +210,8 @@ impl Incarnation {
         Ok(())
     }
 
-    fn give_way(&mut self, later: Tenure) -> Result<()> {
-        if self.queries.get(&later.query).is_some_and(|own| own.tenure.epoch >= later.epoch) {
+    fn give_way(&mut self, later: Term) -> Result<()> {
+        if self.queries.get(&later.query).is_some_and(|own| own.term.epoch >= later.epoch) {
             return Ok(());
         }
         self.close(later.query, false);
@@ -286,7 +287,7 @@ impl Incarnation {
             running: running.collect(),
             links,
             evicted: self.node.disk.evicted(),
-            laggards: self.node.peers.laggards(),
+            slow_sources: self.node.peers.slow_sources(),
         }))
     }
 
@@ -302,11 +303,14 @@ impl Incarnation {
         queries.values().for_each(|query| query.closed.cancel());
         while attempts.join_next().await.is_some() {}
         node.attempts_running.fetch_sub(running.len(), Relaxed);
-        queries.values().for_each(|query| node.tenures.leave(query.tenure, false));
+        queries.values().for_each(|query| node.terms.leave(query.term, false));
         let store = node.store.clone();
         let discard = move || {
             running.values().for_each(|it| store.discard_attempt(it.query, it.attempt));
-            queries.into_iter().filter(|it| !it.1.lasting).for_each(|it| store.discard_query(it.0));
+            queries
+                .into_iter()
+                .filter(|it| !it.1.recoverable)
+                .for_each(|it| store.discard_query(it.0));
         };
         if let Err(cause) = task::spawn_blocking(discard).await {
             tracing::error!(%cause, "could not discard an incarnation's outputs");

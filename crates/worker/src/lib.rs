@@ -1,4 +1,4 @@
-//! A worker: a Ballista executor with our engine plugged in, and the loop that takes its orders.
+//! A worker: it takes orders from coordinators, and runs their attempts within its budget.
 //!
 //! ```text
 //!   coordinator -> incarnation -> attempt -> broadcast (built once) -> compile -> engine
@@ -11,16 +11,16 @@
 mod attempt;
 mod broadcast;
 mod coordinators;
-mod courtesy;
 mod engine;
 mod incarnation;
 mod memory;
 mod metrics;
 mod node;
 mod once;
-mod tenures;
+mod terms;
 #[cfg(test)]
 mod tests;
+mod thread_priority;
 mod turns;
 mod wear;
 
@@ -115,7 +115,7 @@ pub async fn run(mut config: Config, drain: impl Future<Output = ()>) -> Result<
         () = node.wear.drain_for_restart(&draining) => Ok(()),
         outcome = working => outcome.inspect(|()| tracing::info!("drained")),
         outcome = told_to_drain => outcome,
-        never = tenures::sweep(node.clone()) => match never {},
+        never = terms::sweep(node.clone()) => match never {},
         ended = serving => Err(Error::internal(format!("outputs are no longer served: {ended:?}"))),
     };
     if node.wear.is_restarting() && !leaving.is_cancelled() {

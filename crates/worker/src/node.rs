@@ -12,28 +12,27 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{DiskManager, SessionState, TaskContext};
 use parking_lot::Mutex;
 use pivotwell_containment::{Executor, Options};
+use pivotwell_exchange::{ExchangeReader, OutputStore};
+use pivotwell_executor::compile::Destinations;
 use pivotwell_filestore::FileStore;
-use pivotwell_operators::disk::{Disk, empty_folder};
-use pivotwell_operators::exchange::{ExchangeReader, OutputStore};
-use pivotwell_operators::failure::raise;
-use pivotwell_operators::scan::{Files, Kept};
-use pivotwell_operators::storage::{Buckets, Export, Folders, Storage};
+use pivotwell_formats::scan::{Files, Kept};
+use pivotwell_formats::storage::{Buckets, Export, Folders, Storage};
 use pivotwell_protocol::{
     Error, Hello, Holder, QueryId, Result, SqlState, Target, Wear, most_peers,
 };
-use pivotwell_sql::compile::Destinations;
+use pivotwell_runtime::disk::{Disk, empty_folder};
+use pivotwell_runtime::failure::raise;
 use pivotwell_transport::{control, flight};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::Config;
 use crate::attempt::ProgramCache;
-use crate::broadcast::Shelf;
+use crate::broadcast::BroadcastCache;
 use crate::coordinators::Coordinators;
-use crate::courtesy;
-use crate::engine::Engine;
 use crate::memory::{Budget, Governor, Pool};
 use crate::metrics::Metrics;
-use crate::tenures::Tenures;
+use crate::terms::Terms;
+use crate::thread_priority;
 use crate::turns::Turns;
 use crate::wear::WearGauge;
 
@@ -42,11 +41,10 @@ const SLOTS_PER_NETWORK_THREAD: usize = 2;
 pub struct Node {
     pub hello: Hello,
     pub state: SessionState,
-    pub engine: Engine,
     pub governor: Arc<Governor>,
     pub disk: Arc<Disk>,
     spills: PathBuf,
-    shelves: Mutex<Vec<Weak<Shelf>>>,
+    shelves: Mutex<Vec<Weak<BroadcastCache>>>,
     programs: Mutex<Vec<Weak<ProgramCache>>>,
     pub files: Arc<Files>,
     pub stored: FileStore,
@@ -57,7 +55,7 @@ pub struct Node {
     pub wear: WearGauge,
     pub peers: flight::Client,
     pub coordinators: Coordinators,
-    pub tenures: Tenures,
+    pub terms: Terms,
     /// For all coordinators together.
     pub attempts_running: AtomicUsize,
     pub turns: Arc<Turns>,
@@ -101,7 +99,6 @@ impl Node {
                 buckets,
                 network: network.handle.clone(),
             },
-            engine: Engine::new(config, &state),
             files: Arc::new(Files::new(storages, network.handle.clone(), budget.footers(), kept)),
             compute: compute_threads(budget, turns.clone())?,
             wear: WearGauge::default(),
@@ -127,7 +124,7 @@ impl Node {
             programs: Mutex::default(),
             coordinators: Coordinators::new(&config.dir),
             attempts_running: AtomicUsize::new(0),
-            tenures: Tenures::default(),
+            terms: Terms::default(),
             store,
         })
     }
@@ -157,12 +154,12 @@ impl Node {
         )))
     }
 
-    pub fn new_shelf(&self) -> Arc<Shelf> {
-        let shelf = Arc::new(Shelf::new(self.governor.clone()));
+    pub fn new_broadcast_cache(&self) -> Arc<BroadcastCache> {
+        let broadcast_cache = Arc::new(BroadcastCache::new(self.governor.clone()));
         let mut shelves = self.shelves.lock();
-        shelves.retain(|shelf| shelf.strong_count() > 0);
-        shelves.push(Arc::downgrade(&shelf));
-        shelf
+        shelves.retain(|broadcast_cache| broadcast_cache.strong_count() > 0);
+        shelves.push(Arc::downgrade(&broadcast_cache));
+        broadcast_cache
     }
 
     pub fn new_program_cache(&self) -> Arc<ProgramCache> {
@@ -177,7 +174,7 @@ impl Node {
     pub fn drop_caches(&self) {
         self.files.forget();
         let shelves: Vec<_> = self.shelves.lock().iter().filter_map(Weak::upgrade).collect();
-        shelves.iter().for_each(|shelf| shelf.clear());
+        shelves.iter().for_each(|broadcast_cache| broadcast_cache.clear());
         let programs: Vec<_> = self.programs.lock().iter().filter_map(Weak::upgrade).collect();
         programs.iter().for_each(|program| program.clear());
     }
@@ -198,7 +195,7 @@ fn compute_threads(budget: Budget, turns: Arc<Turns>) -> Result<Executor> {
         name: "compute",
         cores: budget.slots,
         stack_bytes: budget.stack(),
-        before_turn: courtesy::observe,
+        before_turn: thread_priority::observe,
         on_width: Box::new(move |width| turns.set_width(width)),
     };
     Executor::start(options).map_err(no_threads)

@@ -5,8 +5,8 @@ use std::time::Duration;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::prelude::lit;
 use futures::StreamExt;
+use pivotwell_executor::program::{self, Program, Table};
 use pivotwell_protocol::*;
-use pivotwell_sql::program::{self, Program, Table};
 use pivotwell_transport::control::{self, WorkerLink};
 use tempfile::TempDir;
 use tokio::sync::mpsc;
@@ -58,10 +58,10 @@ impl Coordinator {
     }
 
     fn open(&self) {
-        self.open_as(Tenure::first(QUERY), false);
+        self.open_as(Term::first(QUERY), false);
     }
 
-    fn open_as(&self, tenure: Tenure, lasting: bool) {
+    fn open_as(&self, term: Term, recoverable: bool) {
         let mut program = Program::default();
         program.add_table(Table::Series { start: 0, step: 1 }).unwrap();
         program.add_column(DataType::Int64).unwrap();
@@ -69,9 +69,9 @@ impl Coordinator {
         let expr = (lit(1i64) / program::column(PROBE)).eq(lit(1i64));
         program.add_expr(&expr, &pivotwell_dialect::session_state().task_ctx()).unwrap();
         self.order(Order::Open {
-            tenure,
+            term,
             program: program.encode(),
-            lasting,
+            recoverable,
             payer: Default::default(),
         });
     }
@@ -274,7 +274,7 @@ async fn after_a_broken_stream_the_worker_returns_holding_nothing() {
 #[tokio::test]
 async fn a_later_owner_finds_the_outputs_and_an_earlier_one_cannot_touch_them() {
     let mut old = Coordinator::start().await;
-    let [first, second, third] = [0, 1, 2].map(|epoch| Tenure { query: QUERY, epoch });
+    let [first, second, third] = [0, 1, 2].map(|epoch| Term { query: QUERY, epoch });
     old.open_as(first, true);
     old.write_build_side().await;
     old.run(1, series(PROBE, Vec::new(), Layout::Hashed(vec![PROBE])), FOR_EVER);
@@ -287,7 +287,7 @@ async fn a_later_owner_finds_the_outputs_and_an_earlier_one_cannot_touch_them() 
     old.order(Order::Coordinators(listed.into()));
     let mut new =
         Coordinator { link: links.recv().await.unwrap(), links, _dir: TempDir::new().unwrap() };
-    let holding = |tenure| Report::Holding { tenure, attempts: vec![AttemptId(0)] };
+    let holding = |term| Report::Holding { term, attempts: vec![AttemptId(0)] };
     new.open_as(second, true);
     assert_eq!(new.news().await, holding(second));
     assert_eq!(old.news().await, Report::Taken(second));

@@ -207,7 +207,7 @@ impl Drop for Leaving {
 
 #[cfg(test)]
 mod tests {
-    use pivotwell_operators::pace::give_way;
+    use pivotwell_runtime::pace::give_way;
 
     use super::*;
 

@@ -15,7 +15,7 @@ use rusqlite::types::{Assign, ValueRef};
 use rusqlite::{ErrorCode, OpenFlags, params_from_iter};
 
 use super::log::{self, Log};
-use super::scribe::Scribe;
+use super::sqlite_writer::SqliteWriter;
 use super::{Access, Backend, Connection, Durability, Row, Runs, Value};
 
 /// How long a [`Durability::Soon`] write waits for others to share its sync.
@@ -41,14 +41,14 @@ pub struct DatabaseFile {
 struct Sharing {
     shared: AtomicBool,
     /// One is enough, since the threads take turns.
-    idle_scribe: Mutex<Option<Scribe>>,
+    idle_sqlite_writer: Mutex<Option<SqliteWriter>>,
 }
 
-/// Reads by itself. Once the file is shared, it has the scribe write.
+/// Reads by itself. Once the file is shared, it has the sqlite writer write.
 struct Desk {
     own: Handle,
     sharing: Arc<Sharing>,
-    scribe: Option<Scribe>,
+    sqlite_writer: Option<SqliteWriter>,
 }
 
 pub struct Handle {
@@ -140,7 +140,7 @@ impl Backend for DatabaseFile {
             Some(idle) => idle,
             None => {
                 let (own, sharing) = (Handle::open(&self.path)?, self.sharing.clone());
-                Box::new(Desk { own, sharing, scribe: None })
+                Box::new(Desk { own, sharing, sqlite_writer: None })
             }
         };
         connection.begin(access)?;
@@ -181,7 +181,7 @@ impl Backend for DatabaseFile {
         let is_whole = self.log.check().is_ok() || !self.log.is_in_place();
         self.closed.store(true, Relaxed);
         self.log.fail("it has been closed".into());
-        self.sharing.idle_scribe.lock().take();
+        self.sharing.idle_sqlite_writer.lock().take();
         let Some(anchor) = self.anchor.lock().take() else { return };
         if !is_whole {
             return std::mem::forget(anchor);
@@ -209,15 +209,16 @@ impl Backend for DatabaseFile {
 
 impl Desk {
     fn current(&mut self) -> &mut dyn Connection {
-        self.scribe.as_mut().map_or(&mut self.own, |scribe| scribe)
+        self.sqlite_writer.as_mut().map_or(&mut self.own, |sqlite_writer| sqlite_writer)
     }
 }
 
 impl Connection for Desk {
     fn begin(&mut self, access: Access) -> Result<()> {
         if matches!(access, Access::Serial | Access::Rows) && self.sharing.shared.load(Relaxed) {
-            let idle = self.sharing.idle_scribe.lock().take_if(Scribe::is_alive);
-            self.scribe = Some(idle.map_or_else(|| Scribe::start(&self.own.path), Ok)?);
+            let idle = self.sharing.idle_sqlite_writer.lock().take_if(SqliteWriter::is_alive);
+            self.sqlite_writer =
+                Some(idle.map_or_else(|| SqliteWriter::start(&self.own.path), Ok)?);
         }
         self.current().begin(access)
     }
@@ -240,8 +241,8 @@ impl Connection for Desk {
 
     fn commit(&mut self) -> Result<()> {
         self.current().commit()?;
-        if let Some(scribe) = self.scribe.take() {
-            *self.sharing.idle_scribe.lock() = Some(scribe);
+        if let Some(sqlite_writer) = self.sqlite_writer.take() {
+            *self.sharing.idle_sqlite_writer.lock() = Some(sqlite_writer);
         }
         Ok(())
     }

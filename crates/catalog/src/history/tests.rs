@@ -102,7 +102,7 @@ fn the_list_has_a_users_own_queries_and_takes_a_search_literally() {
         let catalog = Catalog::open(location).unwrap();
         let asked = [("ada", "SELECT 100%"), ("ada", "SELECT 1000"), ("bob", "SELECT 100%")];
         let ids = asked.map(|(user, sql)| catalog.begin_query("", user, sql).unwrap().query);
-        catalog.record_now(Tenure::first(ids[0]), end(Totals::default(), None)).unwrap();
+        catalog.record_now(Term::first(ids[0]), end(Totals::default(), None)).unwrap();
         let listed = |user: Option<&str>, shown, search| -> Vec<_> {
             catalog
                 .recent_queries(user.map(Into::into).as_ref(), shown, search)
@@ -125,8 +125,8 @@ fn pruning_takes_the_oldest_with_all_that_is_theirs_and_spares_the_running() {
         let ids: Vec<_> = (0..6).map(|_| catalog.begin_query("", "", "").unwrap().query).collect();
         for &query in &ids[1..] {
             let save = Save { pivots: vec![(1, pivot(2))], ..Save::default() };
-            catalog.record_now(Tenure::first(query), QueryChange::Save(save)).unwrap();
-            catalog.record_now(Tenure::first(query), end(Totals::default(), None)).unwrap();
+            catalog.record_now(Term::first(query), QueryChange::Save(save)).unwrap();
+            catalog.record_now(Term::first(query), end(Totals::default(), None)).unwrap();
             let picture = SavedPicture { query, notable: query <= ids[3], json: "{}".into() };
             catalog.save_pictures(&[picture]).unwrap();
         }

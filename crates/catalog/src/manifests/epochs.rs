@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use pivotwell_keeper::{Activity, Epoch, Epochs, LEAP};
 use pivotwell_protocol::{EpochId, Error, Holder, Result, Stamp};
+use pivotwell_replication::{Activity, Epoch, Epochs, LEAP};
 
 use super::changes::stamp;
 use super::disks::note_witnesses;

@@ -40,11 +40,11 @@ fn commit(catalog: &Catalog, change: Change, parts: &[u64]) -> Result<()> {
 
 fn commit_as(catalog: &Catalog, checked: Checked, change: Change, parts: &[u64]) -> Result<()> {
     let (files, catalog) = (written(parts), catalog.begin(Scope::Statement));
-    let tenure = Some(catalog.begin_query("", "", "")?);
+    let term = Some(catalog.begin_query("", "", "")?);
     let shared = files.iter().cloned().map(Arc::new).collect();
     catalog.write(change, shared, Clone::clone, Default::default())?;
     let files = catalog.written().into_keys().map(|table| (table, files.clone())).collect();
-    catalog.commit(&Commit { writes: vec![checked], tenure, files }).map(drop)
+    catalog.commit(&Commit { writes: vec![checked], term, files }).map(drop)
 }
 
 /// A catalog with the table `t`, of the files 1 and 2.

@@ -8,7 +8,7 @@ use futures::stream::AbortHandle;
 use pivotwell_catalog::QueryChange;
 use pivotwell_planner::Planner;
 use pivotwell_protocol::{
-    Adaptation, AttemptId, Error, Failure, Order, QueryId, Save, SqlState, Tenure, WorkerId,
+    Adaptation, AttemptId, Error, Failure, Order, QueryId, Save, SqlState, Term, WorkerId,
 };
 use pivotwell_scheduler::{Action, Event};
 use tokio::sync::mpsc::UnboundedSender;
@@ -38,11 +38,11 @@ pub enum Message {
     /// For all workers, also those that join later.
     Coordinators(BTreeMap<String, String>),
     For {
-        tenure: Tenure,
+        term: Term,
         event: Event,
     },
     Fetched {
-        tenure: Tenure,
+        term: Term,
         attempt: AttemptId,
         outcome: Result<Collected, Failure>,
     },
@@ -69,7 +69,7 @@ struct Client {
 
 impl Actor {
     pub fn new(driver: Driver) -> Self {
-        let (runtime, started) = (tokio::runtime::Handle::current(), driver.album.epoch);
+        let (runtime, started) = (tokio::runtime::Handle::current(), driver.profile_cache.epoch);
         let (links, clients, coordinators) = Default::default();
         Self { driver, runtime, started, links, clients, coordinators }
     }
@@ -95,18 +95,18 @@ impl Actor {
                 Message::Submit { owned, event, deliveries } => {
                     self.submit(owned, event, deliveries)
                 }
-                Message::For { tenure, event } => {
-                    let Some(client) = self.client(tenure) else { continue };
+                Message::For { term, event } => {
+                    let Some(client) = self.client(term) else { continue };
                     if matches!(event, Event::Saved { .. }) {
                         client.saving = (client.saving.0 - 1, 0);
                     }
                     self.step(event);
                 }
-                Message::Fetched { tenure, attempt, outcome } => {
-                    let Some(client) = self.client(tenure) else { continue };
+                Message::Fetched { term, attempt, outcome } => {
+                    let Some(client) = self.client(term) else { continue };
                     let outcome =
                         outcome.map(|slice| drop(client.collected.insert(attempt, slice)));
-                    self.step(Event::Collected { query: tenure.query, attempt, outcome });
+                    self.step(Event::Collected { query: term.query, attempt, outcome });
                 }
             }
         }
@@ -116,8 +116,8 @@ impl Actor {
         self.send(worker, Order::Coordinators(self.coordinators.clone()));
     }
 
-    fn client(&mut self, tenure: Tenure) -> Option<&mut Client> {
-        self.clients.get_mut(&tenure.query).filter(|client| client.owned.tenure == tenure)
+    fn client(&mut self, term: Term) -> Option<&mut Client> {
+        self.clients.get_mut(&term.query).filter(|client| client.owned.term == term)
     }
 
     fn submit(&mut self, owned: Arc<Owned>, event: Event, deliveries: UnboundedSender<Delivery>) {
@@ -125,12 +125,12 @@ impl Actor {
         if owned.stopped.get().is_some() {
             return;
         }
-        let query = owned.tenure.query;
+        let query = owned.term.query;
         if self.clients.contains_key(&query) {
             self.step(Event::Stopped { query, error: Error::taken_over() });
         }
         // An earlier owner may have left it queued.
-        let (queued, (collected, saving)) = (owned.tenure.epoch > 0, Default::default());
+        let (queued, (collected, saving)) = (owned.term.epoch > 0, Default::default());
         self.clients.insert(query, Client { owned, deliveries, collected, queued, saving });
         self.step(event);
         if self.driver.scheduler.lock().is_queued(query) {
@@ -206,7 +206,7 @@ impl Actor {
                             outcome => break outcome,
                         }
                     };
-                    driver.post(Message::Fetched { tenure: owned.tenure, attempt, outcome });
+                    driver.post(Message::Fetched { term: owned.term, attempt, outcome });
                 });
             }
             Action::Release { query, attempt, rows_streamed } => {
@@ -219,13 +219,13 @@ impl Actor {
                 self.clients.get(&query).inspect(|client| client.deliver(Delivery::Retraction));
             }
             Action::Locate { query, files } => {
-                let Some(tenure) = self.clients.get(&query).map(|it| it.owned.tenure) else {
+                let Some(term) = self.clients.get(&query).map(|it| it.owned.term) else {
                     return;
                 };
                 let driver = self.driver.clone();
                 self.runtime.spawn(async move {
-                    let files = driver.whereabouts.locate(files).await;
-                    driver.tell_as(tenure, Event::Located { query, files });
+                    let files = driver.file_locations.locate(files).await;
+                    driver.tell_as(term, Event::Located { query, files });
                 });
             }
             Action::Discard { query, attempt } => {
@@ -233,7 +233,7 @@ impl Actor {
             }
             Action::End { query, outcome, totals, planner, trace } => {
                 let planner = Arc::<Planner>::from(planner);
-                self.driver.album.add(query, planner.clone(), trace);
+                self.driver.profile_cache.add(query, planner.clone(), trace);
                 if let Some(client) = self.clients.remove(&query) {
                     client.owned.final_totals.get_or_init(|| totals);
                     // It may have been ended for others, whom it must not keep waiting for its reader.
@@ -251,7 +251,7 @@ impl Actor {
 
     fn send(&self, worker: WorkerId, mut order: Order) {
         if let Order::Run(task) = &mut order {
-            self.driver.whereabouts.tell(task);
+            self.driver.file_locations.tell(task);
             self.driver.tails.attach(&mut task.slice, worker);
         }
         if let Order::Pace(pace) = &order {
@@ -272,10 +272,10 @@ impl Actor {
             self.driver.pivots.get_or_create(&[("kind", kind.to_string())]).inc();
         }
         client.saving.0 += 1;
-        let (driver, tenure) = (self.driver.clone(), client.owned.tenure);
-        self.driver.catalog.record(tenure, QueryChange::Save(save), move |outcome| {
+        let (driver, term) = (self.driver.clone(), client.owned.term);
+        self.driver.catalog.record(term, QueryChange::Save(save), move |outcome| {
             let stopped = |error| Event::Stopped { query, error };
-            driver.tell_as(tenure, outcome.map_or_else(stopped, |()| Event::Saved { query }));
+            driver.tell_as(term, outcome.map_or_else(stopped, |()| Event::Saved { query }));
         });
     }
 
@@ -285,7 +285,7 @@ impl Actor {
             return;
         };
         client.queued = queued;
-        self.driver.catalog.record(client.owned.tenure, QueryChange::Queued(queued), drop);
+        self.driver.catalog.record(client.owned.term, QueryChange::Queued(queued), drop);
     }
 }
 

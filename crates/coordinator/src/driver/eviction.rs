@@ -49,7 +49,7 @@ impl Driver {
             return Ok(());
         }
         let limit = self.scheduler.lock().limits_of(&owned.user).spool;
-        let own = self.tenures.all().into_iter().filter(|it| it.user == owned.user);
+        let own = self.terms.all().into_iter().filter(|it| it.user == owned.user);
         match own.filter_map(|it| it.program_bytes.get().copied()).sum::<Bytes>() <= limit {
             true => Ok(()),
             false => Err(exceeded(
@@ -65,14 +65,14 @@ impl Driver {
         let greediest = by_user(self).into_values().max_by_key(|queries| total(queries));
         let largest = greediest.and_then(|queries| queries.into_iter().next());
         let other =
-            largest.filter(|(it, _)| it.tenure != asker.tenure && asker.stopped.get().is_none());
+            largest.filter(|(it, _)| it.term != asker.term && asker.stopped.get().is_none());
         other.inspect(|(owned, _)| self.fail(owned, full.clone())).is_some()
     }
 }
 
 /// The queries that have rows in the spool, the largest first.
 fn by_user(driver: &Driver) -> HashMap<String, Vec<(Arc<Owned>, Bytes)>> {
-    let running = driver.tenures.all().into_iter().filter(|it| it.stopped.get().is_none());
+    let running = driver.terms.all().into_iter().filter(|it| it.stopped.get().is_none());
     let holding = running.map(|it| (it.spooled.bytes(), it)).filter(|(bytes, _)| bytes.0 > 0);
     let largest_first = holding.sorted_by_key(|(bytes, _)| *bytes).rev();
     largest_first.map(|(bytes, it)| (it.user.clone(), (it, bytes))).into_group_map()

@@ -14,9 +14,9 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
-use pivotwell_operators::exchange::retyped;
+use pivotwell_exchange::retyped;
 use pivotwell_planner::Planner;
-use pivotwell_protocol::{Error, Result, Rows, Tenure, Totals};
+use pivotwell_protocol::{Error, Result, Rows, Term, Totals};
 use pivotwell_scheduler::Event;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -52,8 +52,8 @@ type PageEnds = Arc<Mutex<BTreeSet<u64>>>;
 
 impl Receipts {
     /// Whether another coordinator can take its query over.
-    pub fn is_lasting(&self) -> bool {
-        self.owned.lasting
+    pub fn is_recoverable(&self) -> bool {
+        self.owned.recoverable
     }
 
     /// If the query can be taken over: where the page ends that has the row after the first `rows`.
@@ -62,17 +62,17 @@ impl Receipts {
     }
 
     pub fn confirm(&self, rows: Rows) {
-        let tenure = self.owned.tenure;
-        self.driver.tell_as(tenure, Event::Consumed { query: tenure.query, rows });
+        let term = self.owned.term;
+        self.driver.tell_as(term, Event::Consumed { query: term.query, rows });
     }
 
-    /// Whether the query has been taken over. If so, rows that were read under this tenure must not
+    /// Whether the query has been taken over. If so, rows that were read under this term must not
     /// go to a new reader, since the next owner may have made their page anew, in another order.
     pub async fn are_outdated(&self) -> Result<bool> {
-        if !self.owned.lasting {
+        if !self.owned.recoverable {
             return Ok(false);
         }
-        let (catalog, Tenure { query, epoch }) = (self.driver.catalog.clone(), self.owned.tenure);
+        let (catalog, Term { query, epoch }) = (self.driver.catalog.clone(), self.owned.term);
         let record = tokio::task::spawn_blocking(move || catalog.query(query));
         Ok(record.await.map_err(Error::internal)??.is_none_or(|it| it.takeovers != epoch))
     }
@@ -157,7 +157,7 @@ impl RunningQuery {
 
     pub fn totals(&self) -> Totals {
         let last = self.last.as_ref().map(|last| last.0);
-        last.or_else(|| self.driver.totals(self.owned.tenure.query)).unwrap_or_default()
+        last.or_else(|| self.driver.totals(self.owned.term.query)).unwrap_or_default()
     }
 
     /// The text of `EXPLAIN ANALYZE`, once the stream has ended.
@@ -190,7 +190,7 @@ impl RunningQuery {
 
     fn concealed(&self, error: Error) -> Error {
         match self.outline {
-            Some(_) => pivotwell_dialect::barrier::conceal(error, Some(self.owned.tenure.query)),
+            Some(_) => pivotwell_dialect::barrier::conceal(error, Some(self.owned.term.query)),
             None => error,
         }
     }
@@ -212,8 +212,8 @@ impl RunningQuery {
                     continue;
                 }
                 if self.confirms_itself {
-                    let (tenure, rows) = (self.owned.tenure, *before);
-                    self.driver.tell_as(tenure, Event::Consumed { query: tenure.query, rows });
+                    let (term, rows) = (self.owned.term, *before);
+                    self.driver.tell_as(term, Event::Consumed { query: term.query, rows });
                 }
                 self.reading = None;
             }
@@ -221,13 +221,13 @@ impl RunningQuery {
                 Some(Delivery::Slice { slice: Some(slice), through }) => {
                     let before = Rows(through.0 - slice.rows().0);
                     self.reading = Some((slice, before));
-                    self.page_ends.lock().extend(self.owned.lasting.then_some(through.0));
+                    self.page_ends.lock().extend(self.owned.recoverable.then_some(through.0));
                 }
                 Some(Delivery::Retraction) => self.retracted = true,
                 Some(Delivery::End { outcome, totals, planner }) => {
                     self.last = Some((totals, planner));
-                    let listed_at = (self.owned.tenure.epoch == 0).then_some(self.owned.began);
-                    let excused = |error| self.driver.whereabouts.excuse(error, listed_at);
+                    let listed_at = (self.owned.term.epoch == 0).then_some(self.owned.began);
+                    let excused = |error| self.driver.file_locations.excuse(error, listed_at);
                     return Poll::Ready(
                         outcome.map(|()| None).map_err(excused).map_err(|it| self.concealed(it)),
                     );
@@ -259,8 +259,8 @@ impl Stream for RunningQuery {
 impl Drop for RunningQuery {
     fn drop(&mut self) {
         if self.last.is_none() {
-            let (tenure, error) = (self.owned.tenure, Error::cancelled());
-            self.driver.tell_as(tenure, Event::Stopped { query: tenure.query, error });
+            let (term, error) = (self.owned.term, Error::cancelled());
+            self.driver.tell_as(term, Event::Stopped { query: term.query, error });
         }
     }
 }

@@ -16,7 +16,7 @@ pub fn share(roll: &Roll, own: u64, limit: usize) -> (usize, Elsewhere) {
         roll.coordinators.iter().filter(|it| it.is_alive() || it.id == own).collect();
     let mut queries: Vec<_> =
         roll.queries.iter().filter(|query| alive.iter().any(|it| it.id == query.owner)).collect();
-    queries.sort_by_key(|query| (query.submitted_at, query.tenure.query));
+    queries.sort_by_key(|query| (query.submitted_at, query.term.query));
     let mut counts = HashMap::<&str, usize>::new();
     let mut turns: Vec<_> = (queries.iter())
         .map(|query| (*counts.entry(&query.user).and_modify(|it| *it += 1).or_default(), query))
@@ -38,8 +38,8 @@ pub fn share(roll: &Roll, own: u64, limit: usize) -> (usize, Elsewhere) {
 /// than any at `own`. Only those count that are `scheduled`, since no other ever takes a place.
 pub fn ahead(roll: &Roll, own: u64, scheduled: &HashSet<QueryId>) -> BTreeMap<String, usize> {
     let mut queries: Vec<_> =
-        roll.queries.iter().filter(|query| scheduled.contains(&query.tenure.query)).collect();
-    queries.sort_by_key(|query| (query.submitted_at, query.tenure.query));
+        roll.queries.iter().filter(|query| scheduled.contains(&query.term.query)).collect();
+    queries.sort_by_key(|query| (query.submitted_at, query.term.query));
     let (mut counts, mut waiting_here) = (BTreeMap::new(), HashSet::new());
     for query in queries {
         if query.owner == own {
@@ -54,7 +54,7 @@ pub fn ahead(roll: &Roll, own: u64, scheduled: &HashSet<QueryId>) -> BTreeMap<St
 #[cfg(test)]
 mod tests {
     use pivotwell_catalog::{Coordinator, Unfinished};
-    use pivotwell_protocol::Tenure;
+    use pivotwell_protocol::Term;
 
     use super::*;
 
@@ -62,12 +62,12 @@ mod tests {
     fn shares(queries: &[(u64, &str)], limit: usize) -> [usize; 3] {
         let coordinators = (0..3).map(|id| Coordinator { id, ..Coordinator::default() }).collect();
         let queries = (0..).zip(queries).map(|(id, &(owner, user))| Unfinished {
-            tenure: Tenure::first(QueryId(id)),
+            term: Term::first(QueryId(id)),
             owner,
             user: user.into(),
             submitted_at: Default::default(),
             queued: true,
-            lasting: false,
+            recoverable: false,
             cancel_requested: false,
         });
         let roll = Roll { coordinators, queries: queries.collect() };

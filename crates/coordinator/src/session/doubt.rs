@@ -20,7 +20,7 @@ impl Session {
         let storage = &self.engine.storage;
         let is_exempt = match statement.command {
             _ if storage.believes_catalog() => true,
-            Set { .. } | ResetAll | Show(_) | Transaction(_) | Nothing(_) | Upkeep(_) => true,
+            Set { .. } | ResetAll | Show(_) | Transaction(_) | Nothing(_) | Maintenance(_) => true,
             Fetch { .. } | Close(_) | Deallocate(_) | DiscardAll | Cancel(_) => true,
             Query(_) | Define if self.identity.admin => {
                 let (catalog, statement) = (self.engine.catalog().clone(), statement.clone());

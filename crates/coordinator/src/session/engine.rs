@@ -12,8 +12,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::activity::Sessions;
 use super::quotas::Quotas;
 use super::threads::Threads;
-use crate::door::Doors;
 use crate::driver::{Driver, Ordering};
+use crate::listener::Listeners;
 use crate::logins::Logins;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
@@ -24,7 +24,7 @@ use crate::storage::Storage;
 const EXPORT_MEMORY_BYTES: usize = 1 << 30;
 
 pub struct Engine {
-    pub doors: Doors,
+    pub listeners: Listeners,
     pub logins: Logins,
     pub driver: Driver,
     pub storage: Storage,
@@ -49,7 +49,7 @@ impl Engine {
         tables: Tables,
         driver: Driver,
         storage: Storage,
-        doors: Doors,
+        listeners: Listeners,
         logins: Logins,
         sandboxes: Arc<Sandboxes>,
     ) -> Result<Self> {
@@ -68,7 +68,7 @@ impl Engine {
         Ok(Self {
             sessions: Sessions::default(),
             quotas: Quotas::new(driver.clone()),
-            doors,
+            listeners,
             logins,
             driver,
             storage,

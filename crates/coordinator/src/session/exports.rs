@@ -14,11 +14,11 @@ use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use itertools::Itertools;
 use pivotwell_dialect::{raise, to_error};
-use pivotwell_operators::batch::is_json;
-use pivotwell_operators::write::{Draft, Writer as FileWriter};
+use pivotwell_formats::write::{Draft, Writer as FileWriter};
 use pivotwell_protocol::{
     Error, File, FolderTarget, Result, Rows, SqlState, Target, Totals, WrittenFile,
 };
+use pivotwell_runtime::batch::is_json;
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::{Outlet, Staging, print};
 use tokio_util::sync::CancellationToken;

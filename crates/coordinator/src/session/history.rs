@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pivotwell_catalog::QueryChange;
-use pivotwell_protocol::{Error, Owner, QueryId, Result, SqlState, Tenure, Totals};
+use pivotwell_protocol::{Error, Owner, QueryId, Result, SqlState, Term, Totals};
 use tokio::sync::oneshot;
 
 use super::Engine;
@@ -26,46 +26,40 @@ pub struct Record {
 }
 
 impl Record {
-    /// A `lasting` query can be taken over.
+    /// A `recoverable` query can be taken over.
     pub async fn begin(
         engine: &Arc<Engine>,
         application: &str,
         user: impl Into<Owner>,
         sql: &str,
-        lasting: bool,
+        recoverable: bool,
     ) -> Result<Self> {
         let (owner, began) = (engine.clone(), Instant::now());
         let Owner { name, account } = user.into();
         let [application, user, sql] = [application, &name, sql].map(shortened);
         let writing = engine.threads.finish(async move {
             let author = Owner { name: user.clone(), account };
-            let tenure = owner.catalog().begin_query(&application, author, &sql)?;
-            tracing::info!(query = %tenure.query, user, application, "query began");
-            let mut record = Self::of(&owner, tenure, user, lasting);
+            let term = owner.catalog().begin_query(&application, author, &sql)?;
+            tracing::info!(query = %term.query, user, application, "query began");
+            let mut record = Self::of(&owner, term, user, recoverable);
             record.began = began;
             Ok(record)
         });
         writing.await
     }
 
-    /// For a tenure that the catalog has just given to this coordinator.
-    pub fn of(engine: &Arc<Engine>, tenure: Tenure, user: String, lasting: bool) -> Self {
+    /// For a term that the catalog has just given to this coordinator.
+    pub fn of(engine: &Arc<Engine>, term: Term, user: String, recoverable: bool) -> Self {
         engine.metrics.queries_running.inc();
-        let owned = engine.driver.tenures.begin(tenure, user, lasting);
-        Self {
-            engine: engine.clone(),
-            id: tenure.query,
-            owned,
-            began: Instant::now(),
-            ended: false,
-        }
+        let owned = engine.driver.terms.begin(term, user, recoverable);
+        Self { engine: engine.clone(), id: term.query, owned, began: Instant::now(), ended: false }
     }
 
     /// Fails if the catalog has given the query up, as after a long pause of its coordinator.
     pub async fn check_owned(&self) -> Result<()> {
         let (done, written) = oneshot::channel();
         let (catalog, change) = (self.engine.catalog(), QueryChange::Queued(false));
-        catalog.record(self.owned.tenure, change, |outcome| drop(done.send(outcome)));
+        catalog.record(self.owned.term, change, |outcome| drop(done.send(outcome)));
         match clock::timeout(TIME_TO_RECORD, written).await {
             Some(outcome) => outcome.unwrap_or_else(|_| Err(Error::taken_over())),
             None => Err(catalog.away()),
@@ -78,7 +72,7 @@ impl Record {
         let patience = if error.is_some() { TIME_TO_RECORD_ERROR } else { TIME_TO_RECORD };
         let (engine, owned) = (self.engine.clone(), self.owned.clone());
         // A coordinator that is cut off from the catalog hears of that only from the workers.
-        let taken = engine.driver.tenures.until_taken(owned.tenure);
+        let taken = engine.driver.terms.until_taken(owned.term);
         let written = clock::timeout(patience, self.write(totals, error.cloned()));
         let outcome = tokio::select! {
             biased;
@@ -96,10 +90,10 @@ impl Record {
     /// Like [`Self::end`], for a query whose client is given the error if this fails. The history
     /// then gets that error too, in the place of the end that is still on its way.
     pub async fn end_answer(self, totals: Totals, error: Option<&Error>) -> Result<()> {
-        let (catalog, tenure) = (self.engine.catalog().clone(), self.owned.tenure);
+        let (catalog, term) = (self.engine.catalog().clone(), self.owned.term);
         self.end(totals, error).await.inspect_err(|failure| {
             if error.is_none() && failure.is_catalog_away() {
-                catalog.deny_end(tenure, failure.clone());
+                catalog.deny_end(term, failure.clone());
             }
         })
     }
@@ -107,15 +101,15 @@ impl Record {
     /// For an export that has been published. That stands, whatever the history can be told.
     pub async fn end_published(self, totals: Totals) {
         let (done, written) = oneshot::channel();
-        let (catalog, tenure) = (self.engine.catalog(), self.owned.tenure);
-        catalog.record(tenure, QueryChange::Published, |outcome| drop(done.send(outcome)));
+        let (catalog, term) = (self.engine.catalog(), self.owned.term);
+        catalog.record(term, QueryChange::Published, |outcome| drop(done.send(outcome)));
         let _ = tokio::join!(clock::timeout(TIME_TO_RECORD, written), self.end(totals, None));
     }
 
-    /// Writes nothing if only the tenure has ended, and not the query.
+    /// Writes nothing if only the term has ended, and not the query.
     fn write(&mut self, totals: Totals, error: Option<Error>) -> oneshot::Receiver<Result<()>> {
         self.ended = true;
-        self.engine.driver.tenures.end(self.owned.tenure);
+        self.engine.driver.terms.end(self.owned.term);
         let goes_on = error.iter().chain(self.owned.stopped.get()).any(Error::is_taken_over);
         let state = match &error {
             _ if goes_on => "taken_over",
@@ -130,7 +124,7 @@ impl Record {
         let (done, written) = oneshot::channel();
         if !goes_on {
             let (catalog, end) = (self.engine.catalog(), QueryChange::End { totals, error });
-            catalog.record(self.owned.tenure, end, |outcome| drop(done.send(outcome)));
+            catalog.record(self.owned.term, end, |outcome| drop(done.send(outcome)));
         }
         written
     }

@@ -63,7 +63,8 @@ impl Engine {
                 (*id, description.row_groups.iter().map(|group| group.0).sum(), description.size)
             });
             let is_new = known.get(&table.id) != Some(&manifest.changed);
-            match is_new.then(|| pivotwell_keeper::to_merge(sizes)).filter(|it| !it.is_empty()) {
+            match is_new.then(|| pivotwell_replication::to_merge(sizes)).filter(|it| !it.is_empty())
+            {
                 Some(files) => merges.push((table, manifest.layout.clone(), files)),
                 None => drop(tidy.insert(table.id, manifest.changed)),
             }
@@ -77,7 +78,7 @@ impl Engine {
         let Staged { write, unrecorded, .. } =
             self.stage_merge(tables, merge, Interrupt::default()).await?;
         let committing = self.storage.committing(catalog, Vec::from_iter(write));
-        let outcome = committing.commit(Some(unrecorded.record.owned.tenure)).await;
+        let outcome = committing.commit(Some(unrecorded.record.owned.term)).await;
         let _ = unrecorded.record(outcome.as_ref().err()).await;
         outcome
     }
@@ -121,7 +122,7 @@ impl Session {
         let sizes = own
             .iter()
             .filter_map(|it| Some((it.file.stored.as_ref()?.id, it.rows(), it.file.size)));
-        let merged = pivotwell_keeper::to_merge(sizes);
+        let merged = pivotwell_replication::to_merge(sizes);
         if merged.len() < OWN_FILES_WORTH_A_MERGE {
             return Ok(());
         }

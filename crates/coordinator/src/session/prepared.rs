@@ -9,11 +9,11 @@ use pivotwell_dialect::folded;
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
+use super::arrow_parameters::parameters_in;
 use super::script::Piece;
 use super::statement::{Command, Place};
 use super::utility::{query_after, syntax};
 use super::{Parameter, Session, Statement, parameters, planning};
-use crate::flight::parameters_in;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Prepared {

@@ -39,15 +39,15 @@ impl Session {
         Ok(batches)
     }
 
-    /// A `lasting` query can be taken over, which helps only if its rows go straight to the client.
+    /// A `recoverable` query can be taken over, which helps only if its rows go straight to the client.
     pub(super) async fn select(
         &self,
         statement: &Statement,
         text: &str,
         parameters: Vec<Parameter>,
-        lasting: bool,
+        recoverable: bool,
     ) -> Result<Answer> {
-        let (schema, source, record) = self.start(statement, text, parameters, lasting).await?;
+        let (schema, source, record) = self.start(statement, text, parameters, recoverable).await?;
         Ok(Answer::new(Verb::Select, schema, source, record, self.interrupt.clone()))
     }
 
@@ -119,12 +119,12 @@ impl Session {
         statement: &Statement,
         text: &str,
         parameters: Vec<Parameter>,
-        lasting: bool,
+        recoverable: bool,
     ) -> Result<(SchemaRef, Source, Option<Record>)> {
-        if lasting && statement.place() == Some(Place::Cluster) {
+        if recoverable && statement.place() == Some(Place::Cluster) {
             self.engine.peers.check_fitness()?;
         }
-        let record = self.record(statement, text, lasting).await?;
+        let record = self.record(statement, text, recoverable).await?;
         let (request, late) = (self.request(statement, parameters), LateRecord::default());
         let starting = async {
             match &record {
@@ -147,18 +147,18 @@ impl Session {
         &self,
         statement: &Statement,
         text: &str,
-        lasting: bool,
+        recoverable: bool,
     ) -> Result<Option<Record>> {
         if statement.place() != Some(Place::Cluster) {
             return Ok(None);
         }
-        self.begin_record(text, lasting).await.map(Some)
+        self.begin_record(text, recoverable).await.map(Some)
     }
 
-    pub(super) async fn begin_record(&self, text: &str, lasting: bool) -> Result<Record> {
+    pub(super) async fn begin_record(&self, text: &str, recoverable: bool) -> Result<Record> {
         let application = self.variables.application_name();
         let record =
-            Record::begin(&self.engine, application, &self.identity, text, lasting).await?;
+            Record::begin(&self.engine, application, &self.identity, text, recoverable).await?;
         self.latest_query.set(record.id);
         self.activity.note_query(record.id);
         // From the record's beginning on, the driver tells files that were given up from lost ones.

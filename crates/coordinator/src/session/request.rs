@@ -17,8 +17,8 @@ use pivotwell_catalog::Reads;
 use pivotwell_catalog::encoding::{SentBatch, SentSchema};
 use pivotwell_dialect::barrier::{conceal, conceal_for, outline};
 use pivotwell_dialect::{self as dialect, Kind, SealedViews, UsedViews, to_error};
+use pivotwell_executor::compile::run_locally;
 use pivotwell_protocol::{Error, Result, SqlState};
-use pivotwell_sql::compile::run_locally;
 use pivotwell_sql::lower::{Lowered, lower};
 
 use super::host::Host;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use arrow::datatypes::Schema;
 use futures::StreamExt;
 use pivotwell_catalog::{QueryRecord, QueryState};
-use pivotwell_protocol::{Error, Identity, QueryId, Result, Rows, SqlState, Tenure, Totals};
+use pivotwell_protocol::{Error, Identity, QueryId, Result, Rows, SqlState, Term, Totals};
 use pivotwell_scheduler::cannot_resume;
 
 use super::answer::{Source, Verb};
@@ -49,10 +49,10 @@ impl Session {
                 return ending(&found, from).map(|()| None);
             }
             engine.peers.check_fitness()?;
-            let tenure = Tenure { query, epoch: found.takeovers };
+            let term = Term { query, epoch: found.takeovers };
             let cursor = account.charge_moved_cursor(&limits)?;
             interrupt.spend(engine.peers.age_of(query));
-            Ok(Some((take_over(&engine, tenure, user.name, Some(from)).await?, cursor)))
+            Ok(Some((take_over(&engine, term, user.name, Some(from)).await?, cursor)))
         });
         let (taken, cursor) = resuming.await?.unzip();
         let (schema, source, record) = match taken {
@@ -74,7 +74,7 @@ impl Session {
 }
 
 /// Runs a query that has lost its owner, until its client takes it or is given up.
-pub async fn adopt(engine: Arc<Engine>, from: Tenure, user: String) {
+pub async fn adopt(engine: Arc<Engine>, from: Term, user: String) {
     let adopter = engine.clone();
     let taking = engine.threads.finish(async move { take_over(&adopter, from, user, None).await });
     let Ok((mut running, record)) = taking.await else { return };
@@ -84,7 +84,7 @@ pub async fn adopt(engine: Arc<Engine>, from: Tenure, user: String) {
         // No row is left to wait for the client, but it has yet to hear of the end.
         tokio::select! {
             cancelled = record.owned.until_cancelled(std::future::pending::<Result<()>>()) => cancelled,
-            () = engine.driver.tenures.until_taken(record.owned.tenure) => Err(Error::taken_over()),
+            () = engine.driver.terms.until_taken(record.owned.term) => Err(Error::taken_over()),
         }
     };
     let waiting = async {
@@ -113,15 +113,15 @@ pub async fn remind(engine: &Engine, query: QueryId, user: &Identity) -> Result<
 /// Runs on a planning thread.
 async fn take_over(
     engine: &Arc<Engine>,
-    from: Tenure,
+    from: Term,
     user: String,
     client: Option<Rows>,
 ) -> Result<(RunningQuery, Record)> {
     let taken = engine.catalog().take_over(from)?;
-    let (tenure, journal) = taken.ok_or_else(Error::taken_over)?;
-    let (query, epoch, rows) = (tenure.query, tenure.epoch, client.map(|rows| rows.0));
+    let (term, journal) = taken.ok_or_else(Error::taken_over)?;
+    let (query, epoch, rows) = (term.query, term.epoch, client.map(|rows| rows.0));
     tracing::info!(%query, epoch, rows, "took a query over");
-    let record = Record::of(engine, tenure, user.clone(), true);
+    let record = Record::of(engine, term, user.clone(), true);
     match engine.driver.replay(record.owned.clone(), user, &journal, client) {
         Ok(running) => Ok((running, record)),
         // The request may be a stale one, whose client has read on elsewhere and will ask again.

@@ -15,10 +15,10 @@ use serde::{Deserialize, Serialize};
 
 use super::copy_files::{Export, Load};
 use super::copy_out::CopyOptions;
+use super::maintenance::Maintenance;
 use super::prepared::Prepared;
 use super::script::{self, Piece};
 use super::transaction::Control;
-use super::upkeep::Upkeep;
 use super::views::{CreateView, Dependents};
 use super::{parameters, pg_catalog, users, utility};
 
@@ -49,7 +49,7 @@ pub(super) enum Command {
     Define,
     /// Creates a stored table, or inserts into one.
     Write,
-    Upkeep(Upkeep),
+    Maintenance(Maintenance),
     Cancel(QueryId),
     Analyze,
     Users(users::UserCommand),

@@ -17,8 +17,8 @@ use super::{copy_out, prepared, views};
 
 /// `None` if the statement is none of these.
 pub fn parse(piece: &Piece) -> Result<Option<Command>> {
-    if let Some(upkeep) = super::upkeep::Upkeep::parse(&piece.tokens)? {
-        return Ok(Some(Command::Upkeep(upkeep)));
+    if let Some(maintenance) = super::maintenance::Maintenance::parse(&piece.tokens)? {
+        return Ok(Some(Command::Maintenance(maintenance)));
     }
     type Rule = fn(&mut Parser, &Piece) -> Result<Option<Command>>;
     let [Token::Word(verb), ..] = &piece.tokens[..] else { return Ok(None) };

@@ -9,8 +9,8 @@ use std::time::Duration;
 use arrow::datatypes::DataType;
 use derive_more::{Display, FromStr};
 use pivotwell_calendar::Zone;
-use pivotwell_operators::numerics::{USUAL_DECIMAL, WIDE_DECIMAL};
 use pivotwell_protocol::{Bytes, Error, JoinOrder, JoinStrategy, Result, Settings, SqlState};
+use pivotwell_runtime::numerics::{USUAL_DECIMAL, WIDE_DECIMAL};
 use serde::{Deserialize, Serialize};
 
 use super::transaction::{Isolation, Modes, no_transaction};

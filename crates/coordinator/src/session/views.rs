@@ -19,7 +19,7 @@ use pivotwell_catalog::{Catalog, Reads, Users, View, Views, conflict};
 use pivotwell_dialect::{
     self as dialect, Definition, Relations, SCHEMA, StoredView, UsedViews, folded, quote_identifier,
 };
-use pivotwell_operators::scan::Rules;
+use pivotwell_formats::scan::Rules;
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 use pivotwell_sql::tables::remote::{Outline, RemoteTables};
 use serde::{Deserialize, Serialize};

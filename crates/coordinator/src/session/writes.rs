@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
 use pivotwell_catalog::{Change, Layout, Table};
-use pivotwell_operators::write::written_files;
+use pivotwell_formats::write::written_files;
 use pivotwell_protocol::{Error, Result, Rows, Settings, SqlState, Totals, WrittenFile, Zone};
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::{Tables, file_schema, grown};

@@ -16,7 +16,7 @@ use pivotwell_protocol::{
 };
 
 use super::Storage;
-use super::roster::Roster;
+use super::disk_registry::DiskRegistry;
 
 /// So many disks keep an archive. A commit waits for most of them.
 const ARCHIVES: usize = 5;
@@ -30,7 +30,7 @@ const LONGEST_TRY: Duration = Duration::from_secs(25);
 const BETWEEN_TRIES: Duration = Duration::from_millis(100);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
-impl Roster {
+impl DiskRegistry {
     /// The disks that serve, in the order in which they are asked to keep an archive. The first are
     /// in different zones, and those that are leaving come last.
     fn archivists(&self) -> Vec<Arc<Holder>> {
@@ -51,7 +51,7 @@ impl Storage {
     /// stands in for one that fails, and if none is left the commit goes without: a full cluster must
     /// still be able to drop a table. It fails if it is the catalog that does not yield the commit.
     pub(super) async fn archive(&self, stamp: Stamp) -> Result<()> {
-        let mut asked = self.0.roster.borrow().archivists();
+        let mut asked = self.0.disk_registry.borrow().archivists();
         let mut spare = asked.split_off(ARCHIVES.min(asked.len()));
         let send = |holder: Arc<Holder>| {
             tokio::spawn(self.clone().archive_on(holder.clone(), stamp))
@@ -94,8 +94,9 @@ impl Storage {
 
     /// Says whether the disk's archive has the commit now. An error is the catalog's, not the disk's.
     async fn archive_on(self, holder: Arc<Holder>, stamp: Stamp) -> Result<bool> {
-        let mut roster = self.0.roster.subscribe();
-        let Some(turn) = roster.borrow().members.get(&holder.disk).map(|it| it.archiving.clone())
+        let mut disk_registry = self.0.disk_registry.subscribe();
+        let Some(turn) =
+            disk_registry.borrow().members.get(&holder.disk).map(|it| it.archiving.clone())
         else {
             return Ok(false);
         };
@@ -118,12 +119,18 @@ impl Storage {
         };
         tokio::select! {
             outcome = sending => outcome,
-            _ = roster.wait_for(|it| !it.serves(holder.disk)) => Ok(false),
+            _ = disk_registry.wait_for(|it| !it.serves(holder.disk)) => Ok(false),
         }
     }
 
     fn archive_of(&self, holder: &Holder) -> Archive {
-        self.0.roster.borrow().members.get(&holder.disk).map(|it| it.archive).unwrap_or_default()
+        self.0
+            .disk_registry
+            .borrow()
+            .members
+            .get(&holder.disk)
+            .map(|it| it.archive)
+            .unwrap_or_default()
     }
 
     /// Most archives need the same record. A snapshot is large, so it is neither waited for nor kept.
@@ -152,8 +159,8 @@ impl Storage {
             }
         }
         // Nobody waits for this to change.
-        self.0.roster.send_if_modified(|roster| {
-            roster.members.entry(holder.disk).and_modify(|it| it.archive = archive);
+        self.0.disk_registry.send_if_modified(|disk_registry| {
+            disk_registry.members.entry(holder.disk).and_modify(|it| it.archive = archive);
             false
         });
         Ok(archive)
@@ -179,7 +186,7 @@ impl Storage {
         }
         let stamp = last.unwrap_or(Stamp { revision: 0, epoch: self.epoch() });
         self.blocking(move |storage| storage.record_commit(stamp)).await?;
-        let mut long = self.0.roster.borrow().archivists();
+        let mut long = self.0.disk_registry.borrow().archivists();
         long.retain(|holder| self.is_keeper() && self.archive_of(holder).is_long);
         if !long.is_empty() {
             let snapshot = self.blocking(|it| it.0.catalog.archive_record(None)).await?;
@@ -191,7 +198,8 @@ impl Storage {
 
     /// Gives the catalog the latest archive that it can read. Says whether that had any news for it.
     pub(super) async fn restore_from_archives(&self) -> Result<bool> {
-        let members = self.0.roster.borrow().members.clone().into_values().filter(|it| it.live);
+        let members =
+            self.0.disk_registry.borrow().members.clone().into_values().filter(|it| it.live);
         let mut heads =
             Vec::from_iter(members.filter_map(|it| Some((it.archive.head?.stamp, it.holder))));
         heads.sort_by_key(|(stamp, _)| Reverse(*stamp));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pivotwell_catalog::{Catalog, Commit, disks_changed};
-use pivotwell_protocol::{Error, Result, Tenure, WriteId, WrittenFile};
+use pivotwell_protocol::{Error, Result, Term, WriteId, WrittenFile};
 
 use super::Storage;
 use super::writing::{Write, by_holder};
@@ -46,12 +46,12 @@ impl Committing {
         stream::iter(securing).buffer_unordered(WRITES_SECURED_AT_ONCE).try_collect().await
     }
 
-    /// Goes on to its end, whether or not anyone waits. `tenure` is that of a query that ends with it.
-    pub async fn commit(mut self, tenure: Option<Tenure>) -> Result<()> {
+    /// Goes on to its end, whether or not anyone waits. `term` is that of a query that ends with it.
+    pub async fn commit(mut self, term: Option<Term>) -> Result<()> {
         let committing = tokio::spawn(async move {
             let stamp = loop {
                 let writes = self.writes.iter().map(|write| write.checked()).collect();
-                let commit = Commit { writes, tenure, files: self.files.clone() };
+                let commit = Commit { writes, term, files: self.files.clone() };
                 let catalog = self.catalog.clone();
                 let committing = self.storage.blocking(move |storage| {
                     storage.check_catalog()?;

@@ -20,7 +20,7 @@ use super::reading::{file_of, holders_of};
 impl Storage {
     /// A file of which nothing could be learned is left out.
     pub(super) async fn locate(self, files: Vec<FileId>) -> Vec<(FileId, Location)> {
-        let members = self.0.roster.borrow().members.clone();
+        let members = self.0.disk_registry.borrow().members.clone();
         let (workers, request) = (&self.0.workers, &FileRequest::Lacks(files.clone()));
         // After a partition, a new connection gets through long before a worker's stream does.
         members.values().for_each(|it| workers.renew(&it.holder.address));
@@ -78,8 +78,10 @@ impl Storage {
         let (table, entry) = manifests.tables.values().find_map(|table| {
             table.entries().find(|entry| entry.id == id).map(|entry| (&table.name, entry))
         })?;
-        let (mut file, target) =
-            (file_of(table, entry, &manifests, &self.0.roster.borrow()), holders.first()?.clone());
+        let (mut file, target) = (
+            file_of(table, entry, &manifests, &self.0.disk_registry.borrow()),
+            holders.first()?.clone(),
+        );
         file.stored.as_mut()?.holders = holders;
         let request = FileRequest::Keep { file: file.into(), urgency: Urgency::Statement };
         self.0.workers.ask(&target, request).await.ok().map(|_| target)
@@ -92,14 +94,15 @@ impl Storage {
         answered: &BTreeMap<DiskId, Arc<Holder>>,
     ) -> Result<BTreeMap<FileId, Location>> {
         self.0.catalog.refresh()?;
-        let (manifests, roster) = (self.0.catalog.manifests()?, self.0.roster.borrow());
+        let (manifests, disk_registry) =
+            (self.0.catalog.manifests()?, self.0.disk_registry.borrow());
         let mut locations: BTreeMap<_, _> =
             files.iter().map(|&it| (it, Location::Nowhere)).collect();
         let entries =
             manifests.tables.values().flat_map(|it| it.entries().map(move |e| (&it.name, e)));
         for (table, entry) in entries.filter(|(_, entry)| files.contains(&entry.id)) {
             let location = entry.id.location(table);
-            let mut away = holders_of(entry, &manifests, &roster);
+            let mut away = holders_of(entry, &manifests, &disk_registry);
             away.retain(|holder| !answered.contains_key(&holder.disk));
             let (replaced, silent): (Vec<_>, Vec<_>) = away.iter().partition(|holder| {
                 answered.values().any(|it| it.address == holder.address || it.name == holder.name)

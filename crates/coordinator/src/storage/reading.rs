@@ -15,7 +15,7 @@ use pivotwell_protocol::{DiskId, Error, File, Holder, Result, SqlState, Stored, 
 use pivotwell_sql::tables::{FileCounts, StoredFiles};
 
 use super::Storage;
-use super::roster::{Member, Roster};
+use super::disk_registry::{DiskRegistry, Member};
 
 const FOR_ANY_DISK: Duration = Duration::from_secs(45);
 
@@ -26,7 +26,7 @@ pub(super) struct Listings {
     pins: Vec<Pin>,
 }
 
-/// The manifest's revision and the roster's version.
+/// The manifest's revision and the disk registry's version.
 type Version = (u64, u64);
 
 struct Pin {
@@ -65,7 +65,7 @@ impl StoredFiles for Storage {
             self.list_open_writes()?;
         }
         let (manifests, writable) =
-            (self.0.catalog.manifests()?, self.0.roster.borrow().writable());
+            (self.0.catalog.manifests()?, self.0.disk_registry.borrow().writable());
         let zones = count_zones(writable.iter().map(Arc::as_ref));
         let has_zones = members.values().any(|member| member.holder.zone.is_some());
         let mut counts = BTreeMap::new();
@@ -92,12 +92,13 @@ impl StoredFiles for Storage {
 impl Storage {
     /// Returns once enough disks have spoken for the catalog to be believed.
     pub(super) async fn await_disks(&self) -> Result<()> {
-        if self.0.driver.whereabouts.reporting_since().is_none() {
+        if self.0.driver.file_locations.reporting_since().is_none() {
             // Its epoch may have been closed, and nothing must be begun in that one.
             self.blocking(Self::report).await?;
         }
-        let any = |roster: &Roster| roster.members.values().any(Member::is_heard);
-        if !self.await_roster(FOR_ANY_DISK, any).await {
+        let any =
+            |disk_registry: &DiskRegistry| disk_registry.members.values().any(Member::is_heard);
+        if !self.await_disk_registry(FOR_ANY_DISK, any).await {
             let message = format!("no worker has joined in {} s", FOR_ANY_DISK.as_secs());
             return Err(Error::new(SqlState::INSUFFICIENT_RESOURCES, message)
                 .with_hint("Start a worker, and look at system.workers."));
@@ -109,12 +110,14 @@ impl Storage {
         let mut listings = self.0.listings.lock();
         let manifests = self.0.catalog.manifests()?;
         let listed = tables.iter().map(|table| {
-            let (manifest, roster) = (manifest_of(&manifests, table)?, self.0.roster.borrow());
-            let version = (manifest.changed, roster.version);
+            let (manifest, disk_registry) =
+                (manifest_of(&manifests, table)?, self.0.disk_registry.borrow());
+            let version = (manifest.changed, disk_registry.version);
             if let Some((_, files)) = listings.latest.get(&table.id).filter(|it| it.0 == version) {
                 return Ok(files.clone());
             }
-            let files = Arc::new(list(&table.definition.name, manifest, &manifests, &roster));
+            let files =
+                Arc::new(list(&table.definition.name, manifest, &manifests, &disk_registry));
             let held = files.iter().map(|listed| Arc::downgrade(&listed.file)).collect();
             listings.pins.push(Pin { table: table.id, revision: manifest.changed, files: held });
             listings.latest.insert(table.id, (version, files.clone()));
@@ -143,13 +146,15 @@ impl Storage {
     /// Has running queries told of each file whose holders have changed since it was `pinned`.
     pub(super) fn publish_moves(&self, pinned: &BTreeMap<i64, u64>) -> Result<()> {
         let (manifests, mut moved) = (self.0.catalog.manifests()?, HashMap::new());
-        let roster = self.0.roster.borrow();
+        let disk_registry = self.0.disk_registry.borrow();
         for (table, &revision) in pinned {
             let entries = manifests.tables.get(table).into_iter().flat_map(|it| it.entries());
             let changed = entries.filter(|entry| entry.changed > revision);
-            moved.extend(changed.map(|entry| (entry.id, holders_of(entry, &manifests, &roster))));
+            moved.extend(
+                changed.map(|entry| (entry.id, holders_of(entry, &manifests, &disk_registry))),
+            );
         }
-        self.0.driver.whereabouts.replace(moved);
+        self.0.driver.file_locations.replace(moved);
         Ok(())
     }
 }
@@ -165,13 +170,19 @@ pub(super) fn manifest_of<'a>(manifests: &'a Manifests, table: &Table) -> Result
 
 /// Each file's first holder is the one that is to scan it: of those that serve, the one that has
 /// been given least of this table.
-fn list(table: &str, manifest: &Manifest, all: &Manifests, roster: &Roster) -> Vec<ListedFile> {
+fn list(
+    table: &str,
+    manifest: &Manifest,
+    all: &Manifests,
+    disk_registry: &DiskRegistry,
+) -> Vec<ListedFile> {
     let mut given = HashMap::<DiskId, u64>::new();
     let listed = manifest.numbered_files().map(|(entry, numbers)| {
-        let mut file = file_of(table, entry, all, roster);
+        let mut file = file_of(table, entry, all, disk_registry);
         if let Some(Stored { holders, row_numbers, .. }) = &mut file.stored {
             *row_numbers = numbers;
-            holders.sort_by_key(|it| (!roster.serves(it.disk), given.get(&it.disk).copied()));
+            holders
+                .sort_by_key(|it| (!disk_registry.serves(it.disk), given.get(&it.disk).copied()));
             if let Some(first) = holders.first() {
                 *given.entry(first.disk).or_default() += file.size.0;
             }
@@ -185,8 +196,12 @@ fn list(table: &str, manifest: &Manifest, all: &Manifests, roster: &Roster) -> V
     listed.collect()
 }
 
-pub(super) fn holders_of(entry: &Entry, all: &Manifests, roster: &Roster) -> Vec<Arc<Holder>> {
-    let holder = |&disk: &DiskId| match (roster.members.get(&disk), all.disks.get(&disk)) {
+pub(super) fn holders_of(
+    entry: &Entry,
+    all: &Manifests,
+    disk_registry: &DiskRegistry,
+) -> Vec<Arc<Holder>> {
+    let holder = |&disk: &DiskId| match (disk_registry.members.get(&disk), all.disks.get(&disk)) {
         (Some(member), _) => member.holder.clone(),
         (None, Some(known)) => known.holder.clone(),
         (None, None) => {
@@ -196,8 +211,13 @@ pub(super) fn holders_of(entry: &Entry, all: &Manifests, roster: &Roster) -> Vec
     entry.holders.iter().map(holder).collect()
 }
 
-pub(super) fn file_of(table: &str, entry: &Entry, all: &Manifests, roster: &Roster) -> File {
-    let (holders, checksum) = (holders_of(entry, all, roster), entry.description.checksum);
+pub(super) fn file_of(
+    table: &str,
+    entry: &Entry,
+    all: &Manifests,
+    disk_registry: &DiskRegistry,
+) -> File {
+    let (holders, checksum) = (holders_of(entry, all, disk_registry), entry.description.checksum);
     File {
         location: entry.id.location(table),
         size: entry.description.size,

@@ -14,22 +14,22 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use pivotwell_catalog::{Entry, Manifests, Relisting, is_uncommitted};
-use pivotwell_keeper::{DiskState, Epochs, Fate, FileState, Plan, Presence, Survey, Transfer};
 use pivotwell_protocol::{
     DiskId, Error, File, FileId, FileReply, FileRequest, Holder, Inventory, Result, SqlState,
     Stamp, Urgency,
 };
+use pivotwell_replication::{DiskState, Epochs, Fate, FileState, Plan, Presence, Survey, Transfer};
 
 use super::Storage;
+use super::disk_registry::{DiskRegistry, MOST_MISSED_INVENTORIES, Member};
 use super::reading::file_of;
-use super::roster::{MOST_MISSED_INVENTORIES, Member, Roster};
 use crate::clock;
 
 /// Between rounds, when nothing asks for one and when something does. A large cluster takes longer.
 const IDLE: Pause = Pause { least: Duration::from_secs(1), a_disk_micros: 10_000, costs: 20 };
 const BUSY: Pause = Pause { least: Duration::from_millis(5), a_disk_micros: 1_000, costs: 3 };
 /// A disk to which a transfer has failed is given no other for this long.
-const SHUNNED: Duration = Duration::from_secs(2);
+const EXCLUDED: Duration = Duration::from_secs(2);
 /// Copies that are damaged in the same block stay so, and are read again only this seldom.
 const BETWEEN_SALVAGES: Duration = Duration::from_secs(60);
 /// A round waits this long for any disk, whatever else it has to do.
@@ -82,7 +82,7 @@ impl Storage {
                 tracing::warn!(%error, "stored files could not be looked after");
                 Duration::ZERO
             });
-            let disks = self.0.roster.borrow().members.len() as u64;
+            let disks = self.0.disk_registry.borrow().members.len() as u64;
             let pause = |it: Pause| {
                 it.least.max(Duration::from_micros(it.a_disk_micros * disks)).max(cost * it.costs)
             };
@@ -149,9 +149,9 @@ impl Storage {
         holder: &Holder,
         request: FileRequest,
     ) -> Option<Result<FileReply>> {
-        let mut roster = self.0.roster.subscribe();
-        let version = roster.borrow().version;
-        let is_in_the_way = |now: &Roster| {
+        let mut disk_registry = self.0.disk_registry.subscribe();
+        let version = disk_registry.borrow().version;
+        let is_in_the_way = |now: &DiskRegistry| {
             let is_joining = |it: &Member| it.live && !it.is_heard() && !it.has_failed();
             now.version != version
                 || !now.members.get(&holder.disk).is_some_and(is_joining)
@@ -159,7 +159,7 @@ impl Storage {
         };
         let holding_up = async {
             clock::sleep(FOR_A_SLOW_DISK).await;
-            drop(roster.wait_for(is_in_the_way).await);
+            drop(disk_registry.wait_for(is_in_the_way).await);
         };
         tokio::select! {
             biased;
@@ -187,7 +187,7 @@ impl Storage {
         let (entries, files): (Vec<_>, Vec<_>) =
             file_states(&manifests, &epochs, asked.revision).unzip();
         let survey = Survey { disks: &disks, files: &files, underway: &asked.underway };
-        let plan = pivotwell_keeper::plan(&survey);
+        let plan = pivotwell_replication::plan(&survey);
         self.record(&plan, &entries, &asked, &manifests)?;
         self.note_reconciled(&asked, &*catalog.manifests()?);
         errands.more = !plan.relistings.is_empty();
@@ -207,8 +207,8 @@ impl Storage {
 
     /// Notes who has answered, and who remembers a commit that the catalog lacks.
     fn note_answers(&self, asked: &mut Asked, epochs: &Epochs) {
-        self.0.roster.send_modify(|roster| {
-            for (disk, member) in &mut roster.members {
+        self.0.disk_registry.send_modify(|disk_registry| {
+            for (disk, member) in &mut disk_registry.members {
                 let same_run = asked.members.get(disk).is_some_and(|it| it.run == member.run);
                 let Some(inventory) = asked.inventories.get(disk).filter(|_| same_run) else {
                     member.missed_since.get_or_insert_with(Instant::now);
@@ -224,7 +224,7 @@ impl Storage {
                         if member.has_failed() {
                             tracing::error!(worker = member.holder.name, "a disk has failed");
                             member.changes += 1;
-                            roster.version += 1;
+                            disk_registry.version += 1;
                         }
                     }
                     continue;
@@ -234,13 +234,14 @@ impl Storage {
                     let worker = &member.holder.name;
                     tracing::error!(worker, "the catalog is older than this worker's files");
                 }
-                roster.version += u64::from(member.has_failed());
+                disk_registry.version += u64::from(member.has_failed());
                 (member.archive, member.remembers) = (inventory.archive, inventory.stamp.is_some());
                 (member.ahead, member.missed_since, member.inventories_missed) = (ahead, None, 0);
             }
-            let current = |disk: &DiskId| asked.members[disk].run == roster.members[disk].run;
+            let current =
+                |disk: &DiskId| asked.members[disk].run == disk_registry.members[disk].run;
             asked.inventories.retain(|disk, _| current(disk));
-            asked.members = roster.members.clone();
+            asked.members = disk_registry.members.clone();
         });
     }
 
@@ -257,13 +258,13 @@ impl Storage {
                 }
             }
         }
-        self.0.roster.send_modify(|roster| {
-            for (disk, member) in &mut roster.members {
+        self.0.disk_registry.send_modify(|disk_registry| {
+            for (disk, member) in &mut disk_registry.members {
                 let answered =
                     asked.inventories.contains_key(disk) && asked.members[disk].run == member.run;
                 if answered && member.ahead.is_none() && !member.reconciled {
                     member.reconciled = true;
-                    roster.version += 1;
+                    disk_registry.version += 1;
                 }
                 member.retiring = manifests.disks.get(disk).is_some_and(|known| known.retiring);
                 member.is_needed = held.contains_key(disk);
@@ -294,7 +295,7 @@ impl Storage {
             };
             let retiring = known.is_some_and(|known| known.retiring);
             let failed =
-                member.and_then(|it| it.failed_at).is_some_and(|at| at.elapsed() < SHUNNED);
+                member.and_then(|it| it.failed_at).is_some_and(|at| at.elapsed() < EXCLUDED);
             let failing = failed || member.is_some_and(|it| it.draining);
             let zone = member.and_then(|it| it.holder.zone.clone());
             (*disk, DiskState { presence, retiring, failing, zone })
@@ -341,12 +342,17 @@ impl Storage {
         entries: &[(i64, &Entry)],
         manifests: &Manifests,
     ) -> Vec<(Transfer, Arc<Holder>, Arc<File>)> {
-        let roster = self.0.roster.borrow();
+        let disk_registry = self.0.disk_registry.borrow();
         let routes = plan.transfers.iter().filter_map(|&(position, transfer)| {
             let (table, entry) = entries[position];
-            let mut file = file_of(&manifests.tables.get(&table)?.name, entry, manifests, &roster);
+            let mut file =
+                file_of(&manifests.tables.get(&table)?.name, entry, manifests, &disk_registry);
             file.stored.as_mut()?.holders.sort_by_key(|holder| holder.disk != transfer.source);
-            Some((transfer, roster.members.get(&transfer.target)?.holder.clone(), Arc::new(file)))
+            Some((
+                transfer,
+                disk_registry.members.get(&transfer.target)?.holder.clone(),
+                Arc::new(file),
+            ))
         });
         routes.collect()
     }
@@ -358,9 +364,9 @@ impl Storage {
         entries: &[(i64, &Entry)],
         manifests: &Manifests,
     ) -> Vec<(Transfer, Arc<Holder>, Arc<File>)> {
-        let (roster, mut tried) = (self.0.roster.borrow(), self.0.salvaged.lock());
+        let (disk_registry, mut tried) = (self.0.disk_registry.borrow(), self.0.salvaged.lock());
         tried.retain(|_, at| at.elapsed() < BETWEEN_SALVAGES);
-        let salvageable = pivotwell_keeper::salvageable(survey);
+        let salvageable = pivotwell_replication::salvageable(survey);
         let routes = salvageable.iter().filter_map(|(position, disks)| {
             let (table, entry) = entries[*position];
             let transfer = Transfer { file: entry.id, target: disks[0], source: disks[1] };
@@ -369,8 +375,13 @@ impl Storage {
             }
             tried.insert(transfer, Instant::now());
             let damaged = Entry { holders: disks.clone(), ..entry.clone() };
-            let file = file_of(&manifests.tables.get(&table)?.name, &damaged, manifests, &roster);
-            Some((transfer, roster.members.get(&transfer.target)?.holder.clone(), Arc::new(file)))
+            let file =
+                file_of(&manifests.tables.get(&table)?.name, &damaged, manifests, &disk_registry);
+            Some((
+                transfer,
+                disk_registry.members.get(&transfer.target)?.holder.clone(),
+                Arc::new(file),
+            ))
         });
         routes.collect()
     }
@@ -400,8 +411,8 @@ impl Storage {
             }
             Err(error) => {
                 tracing::warn!(file, worker, %error, detail = error.detail, "a copy could not be made");
-                self.0.roster.send_modify(|roster| {
-                    let failing = roster.members.entry(transfer.target);
+                self.0.disk_registry.send_modify(|disk_registry| {
+                    let failing = disk_registry.members.entry(transfer.target);
                     failing.and_modify(|member| member.failed_at = Some(Instant::now()));
                 });
             }

@@ -23,7 +23,7 @@ use pivotwell_catalog::{Catalog, Manifests};
 use pivotwell_protocol::{DiskId, EpochId, Error, FileRequest, Holder, Result, SqlState, Stamp};
 
 use super::Storage;
-use super::roster::Roster;
+use super::disk_registry::DiskRegistry;
 
 const RECORD: &str = "stamp";
 /// Linux draws it at each boot.
@@ -191,7 +191,7 @@ impl Record {
     }
 }
 
-impl Roster {
+impl DiskRegistry {
     fn has_heard(&self, disk: DiskId) -> bool {
         self.members.get(&disk).is_some_and(|member| member.is_heard())
     }
@@ -255,8 +255,10 @@ impl Storage {
     pub async fn await_catalog(&self) -> Result<()> {
         if let Some(for_all) = FOR_ALL_DISKS.checked_sub(self.0.started.elapsed()) {
             let known = self.blocking(|storage| storage.0.catalog.manifests()).await?;
-            let all = |roster: &Roster| known.disks.keys().all(|&disk| roster.has_heard(disk));
-            self.await_roster(for_all, all).await;
+            let all = |disk_registry: &DiskRegistry| {
+                known.disks.keys().all(|&disk| disk_registry.has_heard(disk))
+            };
+            self.await_disk_registry(for_all, all).await;
         }
         if self.check_catalog().is_err() {
             self.await_acceptance().await?;
@@ -264,10 +266,10 @@ impl Storage {
         let witnesses = &self.0.witnesses;
         if witnesses.awaited().is_some() && witnesses.ahead().is_none() {
             let known = self.blocking(Self::latest_manifests).await?;
-            let enough = |it: &Roster| {
+            let enough = |it: &DiskRegistry| {
                 it.ahead().next().is_some() || it.awaits_nobody(&known, witnesses.awaited())
             };
-            self.await_roster(FOR_MOST_DISKS, enough).await;
+            self.await_disk_registry(FOR_MOST_DISKS, enough).await;
             self.blocking(Self::review_catalog).await?;
         }
         self.check_catalog()?;
@@ -282,21 +284,21 @@ impl Storage {
     /// Waits for the disks that have yet to speak, if this coordinator's record cannot stand in.
     pub(super) async fn await_witnesses(&self) -> Result<()> {
         let known = self.blocking(|storage| storage.0.catalog.manifests()).await?;
-        let enough = |it: &Roster| {
+        let enough = |it: &DiskRegistry| {
             !it.members.values().any(|member| member.live && member.is_coming())
                 && it.awaits_nobody(&known, self.0.witnesses.awaited())
         };
-        self.await_roster(FOR_MOST_DISKS, enough).await;
+        self.await_disk_registry(FOR_MOST_DISKS, enough).await;
         Ok(())
     }
 
     /// Takes note of it, if the catalog has just been accepted or recovered at another coordinator.
     async fn await_acceptance(&self) -> Result<()> {
-        let ahead: Vec<_> = self.0.roster.borrow().ahead().map(|(_, stamp)| stamp).collect();
+        let ahead: Vec<_> = self.0.disk_registry.borrow().ahead().map(|(_, stamp)| stamp).collect();
         let epochs = self.blocking(|storage| storage.0.catalog.epochs()).await?;
         if ahead.into_iter().all(|stamp| epochs.know(stamp)) {
             self.0.round_wanted.notify_one();
-            self.await_roster(FOR_MOST_DISKS, |it| it.ahead().next().is_none()).await;
+            self.await_disk_registry(FOR_MOST_DISKS, |it| it.ahead().next().is_none()).await;
             self.blocking(Self::review_catalog).await?;
         }
         Ok(())
@@ -304,7 +306,7 @@ impl Storage {
 
     /// Fails while any witness remembers a commit that the catalog does not.
     pub(super) fn check_catalog(&self) -> Result<()> {
-        let worker = self.0.roster.borrow().ahead().next().map(|it| it.0.name.clone());
+        let worker = self.0.disk_registry.borrow().ahead().next().map(|it| it.0.name.clone());
         let own = || self.0.witnesses.ahead().map(|_| "This coordinator".into());
         let Some(witness) = worker.or_else(own) else { return Ok(()) };
         let message = "the catalog is older than the workers' files, or is another cluster's";
@@ -336,8 +338,9 @@ impl Storage {
         let has_caught_up = behind.is_none_or(|stamp| catalog.accounts_for(stamp) == Ok(true));
         let known = catalog.manifests()?;
         let is_proven = {
-            let roster = self.0.roster.borrow();
-            roster.has_heard_enough(&known, awaited) && roster.ahead().next().is_none()
+            let disk_registry = self.0.disk_registry.borrow();
+            disk_registry.has_heard_enough(&known, awaited)
+                && disk_registry.ahead().next().is_none()
         };
         if has_caught_up && (behind.is_some() || is_proven && awaited.is_some()) {
             // If another coordinator has accepted it, that has closed this one's epoch.
@@ -391,19 +394,24 @@ impl Storage {
     pub(super) async fn witness(&self, stamp: Stamp, mut holders: BTreeSet<DiskId>) -> Result<()> {
         self.archive_for_certain(stamp).await?;
         let serving: Vec<_> = {
-            let roster = self.0.roster.borrow();
-            roster.members.values().filter(|it| it.serves()).map(|it| it.holder.clone()).collect()
+            let disk_registry = self.0.disk_registry.borrow();
+            disk_registry
+                .members
+                .values()
+                .filter(|it| it.serves())
+                .map(|it| it.holder.clone())
+                .collect()
         };
         holders.retain(|&disk| serving.iter().any(|it| it.disk == disk));
         let telling = serving.iter().cloned().map(|holder| {
             let storage = self.clone();
             tokio::spawn(async move {
-                let mut roster = storage.0.roster.subscribe();
+                let mut disk_registry = storage.0.disk_registry.subscribe();
                 tokio::select! {
                     reply = storage.0.workers.ask(&holder, FileRequest::Remember(stamp)) => {
                         (holder.disk, reply.is_ok())
                     }
-                    _ = roster.wait_for(|it| !it.serves(holder.disk)) => (holder.disk, false),
+                    _ = disk_registry.wait_for(|it| !it.serves(holder.disk)) => (holder.disk, false),
                 }
             })
         });

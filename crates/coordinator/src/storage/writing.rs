@@ -21,8 +21,8 @@ use pivotwell_protocol::{
 };
 
 use super::Storage;
+use super::disk_registry::{DiskRegistry, Member};
 use super::reading::holders_of;
-use super::roster::{Member, Roster};
 
 /// A write waits this long for a worker that it cannot do without. It waits longer for one that is
 /// still connected, and if there is none at all.
@@ -67,11 +67,11 @@ impl Storage {
             false => Arc::default(),
         };
         let mut waited = Duration::ZERO;
-        while self.0.roster.borrow().is_worth_a_wait(copies, waited, &known) {
+        while self.0.disk_registry.borrow().is_worth_a_wait(copies, waited, &known) {
             tokio::time::sleep(BETWEEN_TRIES).await;
             waited += BETWEEN_TRIES;
         }
-        let active = self.0.roster.borrow().writable().len();
+        let active = self.0.disk_registry.borrow().writable().len();
         if active < copies {
             return Err(too_few_workers(table, copies, active));
         }
@@ -103,7 +103,7 @@ impl Storage {
     }
 }
 
-impl Roster {
+impl DiskRegistry {
     /// How long a write waits for a worker that it cannot do without.
     fn patience(&self) -> Duration {
         match self.writable().is_empty() || self.members.values().any(Member::is_coming) {
@@ -164,7 +164,7 @@ impl Write {
         loop {
             let began = Instant::now();
             let Err(error) = self.try_to_secure(&mut secured).await else { return Ok(secured) };
-            let is_late = waited > self.storage.0.roster.borrow().patience();
+            let is_late = waited > self.storage.0.disk_registry.borrow().patience();
             if error == lost_file() || is_late && error.state == SqlState::IO_ERROR {
                 return Err(self.excuse_loss().await);
             } else if is_late || error.state == SqlState::DISK_FULL {
@@ -177,14 +177,14 @@ impl Write {
 
     /// Whether each of `files` names a holder that serves. It asks nobody.
     pub fn can_reach(&self, files: &[WrittenFile]) -> bool {
-        let roster = self.storage.0.roster.borrow();
+        let disk_registry = self.storage.0.disk_registry.borrow();
         let mut stored = files.iter().filter_map(|written| written.file.stored.as_ref());
-        stored.all(|it| it.holders.iter().any(|holder| roster.serves(holder.disk)))
+        stored.all(|it| it.holders.iter().any(|holder| disk_registry.serves(holder.disk)))
     }
 
     /// Fails if its coordinator has been given up since it began, and its files with that.
     pub async fn check_open(&self) -> Result<()> {
-        if self.storage.0.driver.whereabouts.reporting_since().is_none() {
+        if self.storage.0.driver.file_locations.reporting_since().is_none() {
             self.storage.blocking(Storage::report).await?;
         }
         if self.storage.epoch() == self.id().epoch {
@@ -218,7 +218,7 @@ impl Write {
             .map(async |(holder, ids)| (holder.disk, self.lacking(&holder, ids).await));
         let answers: BTreeMap<_, _> = join_all(asking).await.into_iter().collect();
         let stays = |it: &Arc<Holder>| manifests.disks.get(&it.disk).is_some_and(|it| !it.retiring);
-        let mut disks = self.storage.0.roster.borrow().writable();
+        let mut disks = self.storage.0.disk_registry.borrow().writable();
         disks.retain(stays);
         let (mut secured, mut short) = (files.to_vec(), Vec::new());
         for written in &mut secured {
@@ -252,15 +252,18 @@ impl Write {
     fn follow_repairs(&self, files: &mut [WrittenFile], manifests: &Manifests) {
         let held: HashMap<_, _> =
             manifests.held_for(self.target.write).map(|entry| (entry.id, entry)).collect();
-        let roster = self.storage.0.roster.borrow();
+        let disk_registry = self.storage.0.disk_registry.borrow();
         for stored in files.iter_mut().filter_map(|written| written.file.stored.as_mut()) {
-            let listed = held.get(&stored.id).map(|it| holders_of(it, manifests, &roster));
+            let listed = held.get(&stored.id).map(|it| holders_of(it, manifests, &disk_registry));
             let mut seen = HashSet::new();
             stored.holders.splice(..0, listed.unwrap_or_default());
             stored.holders.retain(|holder| seen.insert(holder.disk));
             for holder in &mut stored.holders {
-                *holder =
-                    roster.members.get(&holder.disk).map_or(&*holder, |it| &it.holder).clone();
+                *holder = disk_registry
+                    .members
+                    .get(&holder.disk)
+                    .map_or(&*holder, |it| &it.holder)
+                    .clone();
             }
         }
     }
@@ -268,7 +271,7 @@ impl Write {
     /// Those of `files` of which the disk has no good copy. `None` if it does not say.
     async fn lacking(&self, holder: &Holder, files: Vec<FileId>) -> Option<HashSet<FileId>> {
         let (is_live, is_replaced) = {
-            let members = &self.storage.0.roster.borrow().members;
+            let members = &self.storage.0.disk_registry.borrow().members;
             let is_live = members.get(&holder.disk).is_some_and(|it| it.live && !it.has_failed());
             (
                 is_live,
@@ -300,7 +303,7 @@ impl Write {
         candidates.retain(|disk| stored.holders.iter().all(|holder| holder.disk != disk.disk));
         while let Some(disk) = take_apart(&mut candidates, &stored.holders) {
             // A disk that has fallen silent since is not waited for.
-            if !self.storage.0.roster.borrow().serves(disk.disk) {
+            if !self.storage.0.disk_registry.borrow().serves(disk.disk) {
                 failures += 1;
                 continue;
             }

@@ -24,9 +24,9 @@ use datafusion::physical_plan::aggregates::{
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Groups, accelerated, same_calls};
-use crate::exec::{Batches, Exec, Plan};
 use crate::handover::{feed, in_batches};
-use crate::pace::Pace;
+use pivotwell_runtime::exec::{Batches, Exec, Plan};
+use pivotwell_runtime::pace::Pace;
 
 pub(super) struct SetsExec {
     general: Arc<AggregateExec>,

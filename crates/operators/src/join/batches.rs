@@ -13,8 +13,8 @@ use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Result;
 
 use super::NO_ROW;
-use crate::batch::{batch_of, change_deeply};
-use crate::pace::Pace;
+use pivotwell_runtime::batch::{batch_of, change_deeply};
+use pivotwell_runtime::pace::Pace;
 
 /// The join makes no batch larger than about this, unless a single row is.
 pub const MAX_BATCH_BYTES: usize = 2 << 20;

@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use super::batches::{Coalescer, MAX_BATCH_BYTES, compact, memory_of};
 use super::keys::KeyColumns;
 use super::table::{MAX_ROWS, OVERHEAD_PER_ROW};
-use crate::pace::Pace;
+use pivotwell_runtime::pace::Pace;
 
 pub struct Collector {
     /// `None` once it has ended.

@@ -16,7 +16,7 @@ use pivotwell_protocol::{Bytes, Join, JoinCounts, JoinId, Rows};
 use super::JoinTable;
 use super::run::Run;
 use super::shape::Shape;
-use crate::exec::{Batches, Exec, Plan};
+use pivotwell_runtime::exec::{Batches, Exec, Plan};
 
 /// Where a join's build rows come from.
 #[derive(Clone, Debug)]

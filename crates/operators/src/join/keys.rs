@@ -18,7 +18,7 @@ use pivotwell_protocol::{ColumnId, JoinKey, Side};
 
 use super::candidates::Pairs;
 use super::shape::position;
-use crate::hash::float_word;
+use pivotwell_runtime::hash::float_word;
 
 /// Where one side's batches have their keys.
 #[derive(Clone, Debug, PartialEq)]

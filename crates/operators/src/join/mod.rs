@@ -30,7 +30,7 @@ mod slots;
 mod spill;
 mod table;
 
-pub(crate) use batches::shed_strings;
+pub use batches::shed_strings;
 pub use batches::{Coalescer, compact, widest_row};
 pub use exec::{BuildSide, JoinCounters, JoinExec, MarkSink};
 pub use multiway::{Chain, MultiwayExec};

@@ -31,8 +31,8 @@ use super::JoinCounters;
 use super::batches::{Coalescer, MAX_BATCH_BYTES, batch_memory};
 use super::candidates::Pairs;
 use super::pass::{Chunk, Pass, Step};
-use crate::exec::{Batches, Exec, Plan};
-use crate::pace::Pace;
+use pivotwell_runtime::exec::{Batches, Exec, Plan};
+use pivotwell_runtime::pace::Pace;
 
 /// A join that makes no more than this many pairs for each row of a batch keeps its turn.
 const HARMLESS_FAN_OUT: usize = 2;

@@ -12,7 +12,7 @@ use pivotwell_protocol::Side;
 use super::NO_ROW;
 use super::batches::shed_strings;
 use super::candidates::Pairs;
-use crate::batch::batch_of;
+use pivotwell_runtime::batch::batch_of;
 
 #[derive(Clone, Copy)]
 pub enum Origin {

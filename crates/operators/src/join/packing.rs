@@ -7,7 +7,7 @@ use arrow::array::{Array, ArrayRef};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{ArrowNativeType, DataType};
 
-use crate::bits::where_true;
+use pivotwell_runtime::bits::where_true;
 
 /// Calls `$body` with `$values` bound to the array's integers, or else gives `$otherwise`.
 macro_rules! with_integers {

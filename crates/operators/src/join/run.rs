@@ -20,8 +20,8 @@ use super::keys::KeyColumns;
 use super::pass::{Chunk, Pass, Step};
 use super::spill::{BUFFER_BYTES, Spilled, Splitter};
 use super::{BuildSide, JoinExec, JoinTable};
-use crate::exec::Plan;
-use crate::pace::Pace;
+use pivotwell_runtime::exec::Plan;
+use pivotwell_runtime::pace::Pace;
 
 pub struct Run {
     join: JoinExec,

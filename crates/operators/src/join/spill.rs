@@ -15,8 +15,8 @@ use datafusion::physical_plan::{EmptyRecordBatchStream, SpillManager};
 use super::JoinCounters;
 use super::batches::{Coalescer, MAX_BATCH_BYTES};
 use super::keys::KeyColumns;
-use crate::batch::batch_of;
-use crate::hash::{absorb, hash_rows};
+use pivotwell_runtime::batch::batch_of;
+use pivotwell_runtime::hash::{absorb, hash_rows};
 
 /// How many ways a side is divided at once.
 const FAN_OUT: usize = 16;

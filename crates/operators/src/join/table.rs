@@ -24,9 +24,9 @@ use super::collector::Collector;
 use super::keys::{KeyColumns, retain_equal};
 use super::packing::Packing;
 use super::slots::{Buckets, Ranks, Slots};
-use crate::failure::raise;
-use crate::hash::hash_rows;
-use crate::pace::Pace;
+use pivotwell_runtime::failure::raise;
+use pivotwell_runtime::hash::hash_rows;
+use pivotwell_runtime::pace::Pace;
 
 /// The most that a row adds to its own bytes, at the height of building.
 pub(super) const OVERHEAD_PER_ROW: usize = 36;

@@ -31,7 +31,7 @@ pub(super) fn compute(
 }
 
 /// Integers of 32 or 64 bits as the digits of decimals.
-pub(crate) fn widen(integers: &ArrayRef, result: &DataType) -> ArrayRef {
+pub fn widen(integers: &ArrayRef, result: &DataType) -> ArrayRef {
     let wide: Decimal128Array = match integers.as_primitive_opt::<Int32Type>() {
         Some(integers) => integers.unary(i128::from),
         None => integers.as_primitive::<Int64Type>().unary(i128::from),

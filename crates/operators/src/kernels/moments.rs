@@ -30,7 +30,7 @@ pub(super) fn is_infinite_constant(expr: &super::Expr) -> bool {
         Some(&ScalarValue::TimestampMicrosecond(Some(at), _)) if is_infinite(at))
 }
 
-pub(crate) fn micros_a_tick(moment: &DataType) -> i64 {
+pub fn micros_a_tick(moment: &DataType) -> i64 {
     match moment {
         DataType::Timestamp(TimeUnit::Second, _) => SECOND,
         DataType::Timestamp(TimeUnit::Millisecond, _) => 1_000,

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use pivotwell_operators::storage::own_files;
+use pivotwell_formats::storage::own_files;
 use pivotwell_protocol::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -38,12 +38,12 @@ pub struct Node {
     pub command: Vec<String>,
     /// Of a coordinator.
     #[serde(flatten)]
-    pub doors: Option<Doors>,
+    pub listeners: Option<Listeners>,
 }
 
 /// Where clients reach a coordinator.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Doors {
+pub struct Listeners {
     pub sql: String,
     pub flight: String,
     pub http: String,
@@ -68,7 +68,7 @@ impl Description {
 
     /// Of every coordinator.
     pub fn flight_addresses(&self) -> Vec<String> {
-        self.nodes.iter().filter_map(|node| Some(node.doors.as_ref()?.flight.clone())).collect()
+        self.nodes.iter().filter_map(|node| Some(node.listeners.as_ref()?.flight.clone())).collect()
     }
 
     pub(super) fn publish(&self, dir: &Path) -> Result<()> {
@@ -106,8 +106,8 @@ pub fn lay_out(flags: &Flags, dir: &Path, ports: &mut Ports) -> Result<Descripti
         ];
         nodes.push(node(flags, dir, Role::Worker, number, address, &own)?);
     }
-    let doors = nodes[0].doors.clone().context("a cluster has no coordinator")?;
-    Ok(Description { sql: doors.sql, flight: doors.flight, http: doors.http, nodes })
+    let listeners = nodes[0].listeners.clone().context("a cluster has no coordinator")?;
+    Ok(Description { sql: listeners.sql, flight: listeners.flight, http: listeners.http, nodes })
 }
 
 /// Each takes the three ports after the last one's, where they are free.
@@ -133,7 +133,7 @@ fn coordinator(flags: &Flags, dir: &Path, number: usize, ports: &mut Ports) -> R
         catalog_flag(flags, dir)?,
     ];
     let node = node(flags, dir, Role::Coordinator, number, for_workers, &own)?;
-    Ok(Node { doors: Some(Doors { sql, flight, http }), ..node })
+    Ok(Node { listeners: Some(Listeners { sql, flight, http }), ..node })
 }
 
 /// Any account can read a process's arguments, so a URL with a password goes into a file.
@@ -169,7 +169,7 @@ fn node(
     std::fs::create_dir_all(&dir).with_context(|| format!("could not make {}", dir.display()))?;
     let mut all_flags = own_flags.to_vec();
     if role == Role::Coordinator {
-        all_flags.extend(flags.doors.spelled_out()?);
+        all_flags.extend(flags.listeners.spelled_out()?);
         all_flags.extend(flags.operations.spelled_out());
     }
     all_flags.push(("--dir", text(&dir)?));
@@ -186,7 +186,7 @@ fn node(
     all_flags.push(("--log-format", flags.log.log_format.to_string()));
     let mut command = vec![text(&std::env::current_exe()?)?, role.to_string()];
     command.extend(all_flags.into_iter().flat_map(|(flag, value)| [flag.to_owned(), value]));
-    Ok(Node { name, role, pid: 0, address: address.to_string(), dir, command, doors: None })
+    Ok(Node { name, role, pid: 0, address: address.to_string(), dir, command, listeners: None })
 }
 
 fn for_clients(flags: &Flags, address: &str) -> String {

@@ -9,7 +9,7 @@ use anyhow::Result;
 use clap::ValueEnum;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
-use pivotwell_coordinator::TextColumn;
+use pivotwell_server::TextColumn;
 
 use super::table::{Row, fitted, is_number, table};
 

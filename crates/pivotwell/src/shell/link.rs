@@ -16,9 +16,9 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use pivotwell_coordinator::door::is_local;
-use pivotwell_coordinator::flight::ALPN;
-use pivotwell_coordinator::flight::contract::{
+use pivotwell_coordinator::listener::is_local;
+use pivotwell_server::flight::ALPN;
+use pivotwell_server::flight::contract::{
     BETWEEN_TOKEN_AND_SESSION, Position, SESSION_HEADER, USER_HEADER,
 };
 use pivotwell_transport::certificates::crypto_for_clients;

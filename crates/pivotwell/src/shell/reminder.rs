@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use pivotwell_coordinator::flight::contract::{Position, REMIND};
+use pivotwell_server::flight::contract::{Position, REMIND};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 

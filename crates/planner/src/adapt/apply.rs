@@ -25,7 +25,7 @@ impl Planner {
         let estimates = (pivot.kind == PivotKind::SplitSkew).then(|| self.join_estimates());
         let halts = &old.stages() - &pivot.replacement.stages();
         for &exchange in &pivot.gives_up {
-            self.facts.exchange_mut(exchange).given_up = true;
+            self.estimates.exchange_mut(exchange).given_up = true;
         }
         // A join that had finished is only in the replacement, if its work is given up.
         let joins = [old.joins(), pivot.replacement.joins()].concat();
@@ -43,7 +43,7 @@ impl Planner {
         if pivot.kind == PivotKind::SwapSides {
             pivot.logged.iter().for_each(|&join| self.allowance.note_swap(join, &pivot.trigger));
         }
-        pivot.narrowings.iter().for_each(|narrowing| narrowing.note(&mut self.facts));
+        pivot.narrowings.iter().for_each(|narrowing| narrowing.note(&mut self.estimates));
         if pivot.narrowings.iter().any(|narrowing| narrowing.upsets_order()) {
             self.surprise.get_or_insert(pivot.trigger.clone().into());
         }
@@ -83,7 +83,7 @@ impl Planner {
     /// A join's slices are those that run through it, those that shuffle its probe side, and those
     /// of its build side if the pivot moves that while it is being written.
     fn before(&self, join: &Join, kind: PivotKind) -> Before {
-        let kept = |exchange| !self.facts.exchange(exchange).given_up;
+        let kept = |exchange| !self.estimates.exchange(exchange).given_up;
         let through = self.stages.iter().filter(|stage| stage.runs_through(join.id));
         let joined = through.filter(|stage| kept(stage.fragment.sink.exchange));
         let joined: usize = joined.map(|stage| stage.slices_committed()).sum();
@@ -115,7 +115,7 @@ impl Planner {
             Plan::Join(join) => (0, self.slices_of(&join.probe).1),
             Plan::Filling(filling) => {
                 let remaining = filling.input.as_ref().map_or(0, |input| self.slices_of(input).1);
-                let exchange = self.facts.exchange(filling.exchange);
+                let exchange = self.estimates.exchange(filling.exchange);
                 (if exchange.given_up { 0 } else { exchange.outputs.len() }, remaining)
             }
             plan => {

@@ -90,7 +90,7 @@ impl Planner {
         let Some(Chaos { random, .. }) = self.chaos.as_mut().filter(|_| !opening) else {
             return false;
         };
-        if !random.random_bool(0.3) || self.facts.effort.is_spent() {
+        if !random.random_bool(0.3) || self.estimates.effort.is_spent() {
             return false;
         }
         let mut random = ChaCha8Rng::seed_from_u64(random.random());
@@ -117,7 +117,7 @@ impl Planner {
             }
             Choice::Swap => Some(swap::swap(&situation, join, trigger.reason)),
             Choice::Reorder => {
-                let review = Review::new(trigger.clone(), &self.plans, &self.facts);
+                let review = Review::new(trigger.clone(), &self.plans, &self.estimates);
                 let above = places
                     .iter()
                     .filter(|it| place.address.path(false).starts_with(it.address.path(false)));

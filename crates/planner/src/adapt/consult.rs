@@ -6,7 +6,7 @@ use pivotwell_protocol::{ExprId, JoinId, Operator, PivotKind};
 
 use super::{RULES, RULES_FOR_MEMORY, Rule, Scope, Site, Situation};
 use crate::checkpoint::Trigger;
-use crate::facts::Facts;
+use crate::estimates::Estimates;
 use crate::graph::Graph;
 use crate::legality;
 use crate::plan::{Columns, Join, Plan};
@@ -57,28 +57,34 @@ impl Place<'_> {
 }
 
 impl Review {
-    pub fn new(trigger: Trigger, plans: &[Plan], facts: &Facts) -> Self {
+    pub fn new(trigger: Trigger, plans: &[Plan], estimates: &Estimates) -> Self {
         let joins = plans.iter().flat_map(Plan::joins).map(|join| join.id).collect();
-        Self::of(joins, trigger, plans, facts)
+        Self::of(joins, trigger, plans, estimates)
     }
 
     /// Only of the joins within the [`HORIZON`].
-    pub fn of_near_joins(trigger: Trigger, plans: &[Plan], facts: &Facts) -> Self {
+    pub fn of_near_joins(trigger: Trigger, plans: &[Plan], estimates: &Estimates) -> Self {
         let mut joins = BTreeSet::new();
         for plan in plans {
             add_near_joins(plan, &mut joins);
         }
-        Self::of(joins, trigger, plans, facts)
+        Self::of(joins, trigger, plans, estimates)
     }
 
-    fn of(joins: BTreeSet<JoinId>, trigger: Trigger, plans: &[Plan], facts: &Facts) -> Self {
+    fn of(
+        joins: BTreeSet<JoinId>,
+        trigger: Trigger,
+        plans: &[Plan],
+        estimates: &Estimates,
+    ) -> Self {
         let mut heads = BTreeSet::new();
         let mut pending: Vec<_> = plans.iter().collect();
-        while let Some(plan) = pending.pop().filter(|_| !facts.effort.is_spent()) {
+        while let Some(plan) = pending.pop().filter(|_| !estimates.effort.is_spent()) {
             match plan {
                 Plan::Join(join) if joins.contains(&join.id) => {
                     heads.insert(join.id);
-                    pending.extend(Graph::new(join, facts).inputs.iter().map(|input| input.plan));
+                    pending
+                        .extend(Graph::new(join, estimates).inputs.iter().map(|input| input.plan));
                 }
                 other => pending.extend(other.children()),
             }
@@ -116,7 +122,7 @@ impl Planner {
         Situation {
             settings: &self.settings,
             costs: &self.costs,
-            facts: &self.facts,
+            estimates: &self.estimates,
             stages: &self.stages,
             allowance: &self.allowance,
             chaos: self.chaos.as_ref(),
@@ -134,12 +140,12 @@ impl Planner {
             roots.map(|(index, root)| (at(index), Vec::new(), root)).collect();
         let mut places = Vec::new();
         while let Some((mut address, mut filters, (plan, needed))) = pending.pop() {
-            self.facts.effort.spend(10 + needed.len());
+            self.estimates.effort.spend(10 + needed.len());
             let below =
-                plan.children().into_iter().zip(self.facts.needed_of_children(plan, &needed));
+                plan.children().into_iter().zip(self.estimates.needed_of_children(plan, &needed));
             let passed = match plan {
                 Plan::Apply(apply) => match &apply.operator {
-                    Operator::Filter(expr) if !self.facts.expr(*expr).volatile => {
+                    Operator::Filter(expr) if !self.estimates.expr(*expr).volatile => {
                         Some([&[*expr], &filters[..]].concat())
                     }
                     Operator::Project(columns)
@@ -157,7 +163,7 @@ impl Planner {
                 (Address { path, filter_levels }, passed.clone().unwrap_or_default(), child)
             }));
             if let Plan::Join(join) = plan {
-                if !legality::may_move(join, &self.facts) {
+                if !legality::may_move(join, &self.estimates) {
                     (address.filter_levels, filters) = Default::default();
                 }
                 places.push(Place { address, join, needed, filters });
@@ -182,7 +188,7 @@ impl Planner {
                 break;
             }
         }
-        if self.facts.effort.is_spent() {
+        if self.estimates.effort.is_spent() {
             self.postpone(review);
         } else if review.is_some() {
             (self.considered, self.postponed) = (self.join_estimates(), None);
@@ -193,12 +199,12 @@ impl Planner {
     fn postpone(&mut self, review: Option<Review>) {
         let unheeded = || self.surprise.as_ref().map(|it| it.trigger.clone());
         let owed = review.map(|it| it.trigger).or_else(unheeded).or(self.postponed.take());
-        self.postponed = owed.filter(|_| self.facts.effort.save_up());
+        self.postponed = owed.filter(|_| self.estimates.effort.save_up());
     }
 
     /// Whether a review that had to wait for the effort could now be made.
     pub(crate) fn owes_review(&self) -> bool {
-        self.postponed.is_some() && !self.facts.effort.is_saving()
+        self.postponed.is_some() && !self.estimates.effort.is_saving()
     }
 
     /// Applies the first proposal, and says whether there was one.
@@ -223,7 +229,7 @@ impl Planner {
             };
             let ask = |rules: &[Rule]| rules.iter().find_map(|rule| rule(&situation, &site));
             // What is proposed as the effort runs out may rest on rough estimates.
-            let is_spent = || self.facts.effort.is_spent();
+            let is_spent = || self.estimates.effort.is_spent();
             let pivot = (!is_spent()).then(|| ask(RULES)).filter(|_| !is_spent());
             if let Some(pivot) = pivot.unwrap_or_else(|| ask(RULES_FOR_MEMORY)) {
                 proposal = Some((address, join.id, pivot));

@@ -42,7 +42,7 @@ pub use strategy::{cheaper_strategy, refuse};
 
 use crate::checkpoint::Trigger;
 use crate::cost::{self, Costs};
-use crate::facts::Facts;
+use crate::estimates::Estimates;
 use crate::plan::{Columns, Join, Plan};
 use crate::remainder::subtract;
 use crate::stage::Launched;
@@ -69,7 +69,7 @@ const RULES_FOR_MEMORY: &[Rule] = &[strategy::too_large_to_broadcast];
 pub struct Situation<'a> {
     pub settings: &'a Settings,
     pub costs: &'a Costs,
-    pub facts: &'a Facts,
+    pub estimates: &'a Estimates,
     /// By [`StageId`].
     pub stages: &'a [Launched],
     pub allowance: &'a Allowance,
@@ -154,7 +154,7 @@ impl Situation<'_> {
 
     /// What would remain of `plan` if the stages that run through its top were halted.
     pub fn halted(&self, plan: &Plan) -> Plan {
-        plan.visit(&mut |_| _ = self.facts.effort.spend(10));
+        plan.visit(&mut |_| _ = self.estimates.effort.spend(10));
         let mut rest = plan.clone();
         for stage in plan.driving_stages() {
             subtract(&mut rest, stage, self.stage(stage));
@@ -176,7 +176,7 @@ impl Situation<'_> {
             Plan::Union(inputs) => Plan::union(inputs.iter().map(|input| self.dissolved(input))),
             Plan::Filling(filling) => {
                 let rest = filling.input.as_ref().map(|input| self.halted(input));
-                Plan::union([self.facts.written_so_far(filling)].into_iter().chain(rest))
+                Plan::union([self.estimates.written_so_far(filling)].into_iter().chain(rest))
             }
             other => other.clone(),
         }
@@ -191,7 +191,7 @@ impl Situation<'_> {
 
     /// A trigger about the size of a join's build side, against what was first expected of it.
     fn about_build(&self, join: &Join, reason: String) -> Trigger {
-        let observed = self.facts.committed(&join.build);
+        let observed = self.estimates.committed(&join.build);
         Trigger { reason, estimated: join.expected_build, observed }
     }
 }

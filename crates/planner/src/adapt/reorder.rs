@@ -151,10 +151,10 @@ fn candidates(
         let Ordered { plan, before, after, changed } = ordered;
         Candidate { plan, changed, gives_up: Vec::new(), stake: before, saving: before - after }
     });
-    let graph = Graph::new(root, situation.facts);
+    let graph = Graph::new(root, situation.estimates);
     let inputs = graph.inputs.iter().filter(|input| input.attachment.is_none());
     let fillings = inputs.filter_map(|input| match input.plan {
-        Plan::Filling(filling) if legality::may_move(root, situation.facts) => Some(filling),
+        Plan::Filling(filling) if legality::may_move(root, situation.estimates) => Some(filling),
         _ => None,
     });
     let through = fillings.flat_map(|filling| through(situation, root, filling, scope, bias));
@@ -178,7 +178,7 @@ fn through(
     scope: Scope<'_>,
     bias: Bias<'_>,
 ) -> Option<Vec<Candidate>> {
-    let (facts, whole) = (situation.facts, filling.whole.as_deref()?);
+    let (estimates, whole) = (situation.estimates, filling.whole.as_deref()?);
     let rest = situation.halted(filling.input.as_ref()?);
     let with = |input: &Plan| replacing(root, filling.exchange, input);
     // An order that still makes the filling's rows is better reached without stopping it.
@@ -193,8 +193,8 @@ fn through(
         .as_ref()
         .map_or_else(|| joins_cost(situation, &with(&rest), scope.needed), |it| it.before);
     let inputs = |join: &Join| inputs_cost(situation, join, scope.needed);
-    let kept = facts.exchange(filling.exchange).size;
-    let joining_kept = cost::moved(kept.rows.0 as f64, facts.width(&filling.columns));
+    let kept = estimates.exchange(filling.exchange).size;
+    let joining_kept = cost::moved(kept.rows.0 as f64, estimates.width(&filling.columns));
     let finishing = stake + inputs(&with(&rest)) + joining_kept;
 
     let mut candidates = Vec::new();
@@ -208,11 +208,11 @@ fn through(
         let saving = finishing - after - inputs(&with(whole));
         candidates.push(Candidate { plan, changed, gives_up, stake, saving });
     }
-    let written = facts.written_so_far(filling);
+    let written = estimates.written_so_far(filling);
     let done = renumbered(with(&written), situation.next_join);
     let splits = rest_moves
         && legality::has_no_marks(&rest)
-        && (written.is_empty() || legality::may_repeat(&done.clone().into(), facts));
+        && (written.is_empty() || legality::may_repeat(&done.clone().into(), estimates));
     if let Some(Ordered { plan, after, changed, .. }) = of_rest.filter(|_| splits) {
         let mut saving = stake - after;
         let mut branches = vec![plan];
@@ -283,11 +283,11 @@ fn order(
     scope: Scope<'_>,
     bias: Bias<'_>,
 ) -> Option<Ordered> {
-    if !legality::may_flip(root, situation.facts) {
+    if !legality::may_flip(root, situation.estimates) {
         return None;
     }
     let whole = Join { probe: rejoined(&root.probe), build: rejoined(&root.build), ..root.clone() };
-    let graph = Graph::new(&whole, situation.facts).with_filters(scope.filters);
+    let graph = Graph::new(&whole, situation.estimates).with_filters(scope.filters);
     let search = Search::new(&graph, situation.costs, scope.needed);
     let (current, tree) = (search.current(), search.best(bias)?);
     let changed = graph.placed.iter().filter_map(|old| {
@@ -312,25 +312,25 @@ fn order(
 }
 
 fn joins_cost(situation: &Situation<'_>, root: &Join, needed: &Columns) -> f64 {
-    let graph = Graph::new(root, situation.facts);
+    let graph = Graph::new(root, situation.estimates);
     let search = Search::new(&graph, situation.costs, needed);
     search.cost(&search.current()) - search.unavoidable()
 }
 
 /// What it costs to produce the inputs of the graph under `root`, whatever their order.
 fn inputs_cost(situation: &Situation<'_>, root: &Join, needed: &Columns) -> f64 {
-    let graph = Graph::new(root, situation.facts);
+    let graph = Graph::new(root, situation.estimates);
     graph.inputs.iter().map(|input| work_left(situation, input.plan, needed)).sum()
 }
 
 fn work_left(situation: &Situation<'_>, plan: &Plan, needed: &Columns) -> f64 {
-    let facts = situation.facts;
+    let estimates = situation.estimates;
     let below = || plan.children().into_iter().map(|it| work_left(situation, it, needed)).sum();
     match plan {
         Plan::Source(source) => match &source.origin {
             Origin::Table(scan) => {
-                let rows = facts.table_rows[scan.table.index()] * scan.share;
-                cost::scan(rows, facts.width(&plan.columns()))
+                let rows = estimates.table_rows[scan.table.index()] * scan.share;
+                cost::scan(rows, estimates.width(&plan.columns()))
             }
             Origin::Sealed { .. } => 0.0,
         },
@@ -338,7 +338,8 @@ fn work_left(situation: &Situation<'_>, plan: &Plan, needed: &Columns) -> f64 {
             joins_cost(situation, join, needed) + inputs_cost(situation, join, needed)
         }
         Plan::Apply(apply) if apply.needs.is_some() => {
-            facts.rows(&apply.input) * cost::STORED_ROW + work_left(situation, &apply.input, needed)
+            estimates.rows(&apply.input) * cost::STORED_ROW
+                + work_left(situation, &apply.input, needed)
         }
         _ => below(),
     }

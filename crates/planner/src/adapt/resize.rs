@@ -66,7 +66,7 @@ pub fn resize(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
     }
     let (counts, columns) =
         (stage.forecast.of_slice(slice)?.0.joins[step], &stage.joins().nth(step)?.output);
-    let size = |rows: f64| situation.facts.size(rows, columns);
+    let size = |rows: f64| situation.estimates.size(rows, columns);
     let trigger = Trigger {
         reason: format!(
             "one slice has made {} rows of {}, and {} are left to run",
@@ -92,7 +92,7 @@ pub fn resize(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
 fn is_better_broadcast(situation: &Situation<'_>, site: &Site<'_>, stage: &Launched) -> bool {
     let join = site.join;
     let copies = || {
-        let build = situation.facts.input(join, Side::Build, site.needed);
+        let build = situation.estimates.input(join, Side::Build, site.needed);
         cost::table(build.rows, build.width) * situation.costs.slots() as f64
     };
     join.strategy == Strategy::Shuffle

@@ -14,7 +14,7 @@ use pivotwell_protocol::{
 
 use super::{Pivot, Site, Situation};
 use crate::cost::{self, Costs, MOST_PASSING};
-use crate::facts::{Domain, Facts, Scans};
+use crate::estimates::{Domain, Estimates, Scans};
 use crate::legality;
 use crate::plan::{Filling, Join, Origin, Plan, Scan, ScanId, Source, other};
 use crate::slicing::rows_of;
@@ -87,16 +87,16 @@ pub enum Narrowing {
 }
 
 impl Narrowing {
-    pub fn note(&self, facts: &mut Facts) {
+    pub fn note(&self, estimates: &mut Estimates) {
         match *self {
             Self::Rows { scan, share, unchecked } => {
-                let scan = &mut facts.scans[scan.0];
+                let scan = &mut estimates.scans[scan.0];
                 scan.runtime_selectivity *= share;
                 scan.untried = scan.untried.or(unchecked);
             }
-            Self::Values { column, distinct } => facts.narrow(column, distinct),
+            Self::Values { column, distinct } => estimates.narrow(column, distinct),
             Self::Order => {}
-            Self::Distortion(ref scans) => facts.guard_all(scans),
+            Self::Distortion(ref scans) => estimates.guard_all(scans),
         }
     }
 
@@ -116,8 +116,8 @@ struct Courier<'a> {
 
 impl Offer<'_> {
     /// The least share of the rows that may pass it on `column`, and the share that is expected to.
-    fn passing(&self, facts: &Facts, column: ColumnId) -> (f64, f64) {
-        let tested = facts.domain(column, self.rows.0 as f64);
+    fn passing(&self, estimates: &Estimates, column: ColumnId) -> (f64, f64) {
+        let tested = estimates.domain(column, self.rows.0 as f64);
         let built = self.domain.meeting(&[tested]).distinct;
         let share = |tested: Domain| (self.distinct / tested.distinct.max(built)).min(1.0);
         (share(tested), share(tested.meeting(&[self.domain])))
@@ -125,7 +125,7 @@ impl Offer<'_> {
 }
 
 pub fn runtime_filter(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
-    let (join, facts) = (site.join, situation.facts);
+    let (join, estimates) = (site.join, situation.estimates);
     let has_news = !join.history.offered || site.decides || site.review.is_some();
     if !situation.settings.adaptive
         || !legality::is_plain(join)
@@ -137,9 +137,9 @@ pub fn runtime_filter(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivo
     let side = join.build.sealed_parts()?;
     let keys = join.keys.iter().filter(|key| legality::may_filter_probe(join, key));
     let mut offers: Vec<_> =
-        keys.map(|key| (key.probe, filter_on(facts, key.build, &side))).collect();
+        keys.map(|key| (key.probe, filter_on(estimates, key.build, &side))).collect();
     // Each makes the next less worthwhile.
-    let share = |(column, offer): &(_, Offer<'_>)| offer.passing(facts, *column).1;
+    let share = |(column, offer): &(_, Offer<'_>)| offer.passing(estimates, *column).1;
     offers.sort_by(|a, b| share(a).total_cmp(&share(b)));
     let fate = match (join.strategy, join.keys.len()) {
         (Strategy::Shuffle, _) => Fate::Stored,
@@ -164,7 +164,7 @@ pub fn runtime_filter(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivo
             let values =
                 offer.narrowed.iter().map(|&column| Narrowing::Values { column, distinct });
             courier.narrowings.extend(values);
-            let (name, tables) = (&facts.columns[key.index()].name, offer.tables.join(" and "));
+            let (name, tables) = (&estimates.columns[key.index()].name, offer.tables.join(" and "));
             reached.push(format!("about {distinct:.0} values of {name} now filter {tables}"));
         }
     }
@@ -177,28 +177,28 @@ pub fn runtime_filter(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivo
 }
 
 /// Whether the build side may yet become a filter, for all that it has committed so far.
-pub fn may_yet_filter(facts: &Facts, costs: &Costs, join: &Join) -> bool {
-    let rows = facts.committed(&join.build).rows;
+pub fn may_yet_filter(estimates: &Estimates, costs: &Costs, join: &Join) -> bool {
+    let rows = estimates.committed(&join.build).rows;
     let mut keys = join.keys.iter();
     keys.any(|key| {
-        legality::may_filter_probe(join, key) && !too_many(facts, costs, key.build, rows)
+        legality::may_filter_probe(join, key) && !too_many(estimates, costs, key.build, rows)
     })
 }
 
-fn too_many(facts: &Facts, costs: &Costs, key: ColumnId, rows: Rows) -> bool {
-    rows.0 as f64 * facts.width(&[key]) > costs.broadcast_limit.0 as f64
+fn too_many(estimates: &Estimates, costs: &Costs, key: ColumnId, rows: Rows) -> bool {
+    rows.0 as f64 * estimates.width(&[key]) > costs.broadcast_limit.0 as f64
 }
 
-fn filter_on<'a>(facts: &Facts, key: ColumnId, side: &'a [Blocks]) -> Offer<'a> {
-    let rows = facts.parts_bound(side).rows;
+fn filter_on<'a>(estimates: &Estimates, key: ColumnId, side: &'a [Blocks]) -> Offer<'a> {
+    let rows = estimates.parts_bound(side).rows;
     let most = rows.0 as f64;
     Offer {
         side,
         key,
         rows,
-        distinct: facts.seen_distinct(key).map_or(most, |seen| seen.min(most)),
-        domain: facts.domain(key, most),
-        span: facts.span_of(side, key),
+        distinct: estimates.seen_distinct(key).map_or(most, |seen| seen.min(most)),
+        domain: estimates.domain(key, most),
+        span: estimates.span_of(side, key),
         narrowed: vec![key],
         tables: Vec::new(),
     }
@@ -227,7 +227,7 @@ impl Courier<'_> {
         column: ColumnId,
         above: Above,
     ) -> bool {
-        let facts = self.situation.facts;
+        let estimates = self.situation.estimates;
         let taken = match plan {
             // Narrowed alone, one copy would make the other look small enough for any join.
             Plan::Source(Source { origin: Origin::Table(scan), stage: None, .. })
@@ -235,7 +235,9 @@ impl Courier<'_> {
             {
                 let taken = self.offer_keys(offer, scan, column, above.fate)
                     || self.offer_span(offer, scan, column);
-                offer.tables.extend(taken.then(|| facts.tables[scan.table.index()].name.clone()));
+                offer
+                    .tables
+                    .extend(taken.then(|| estimates.tables[scan.table.index()].name.clone()));
                 taken
             }
             Plan::Apply(apply) => legality::filter_column_below(&apply.operator, column)
@@ -247,7 +249,7 @@ impl Courier<'_> {
                     }
                     let above = Above {
                         fate: if apply.needs.is_some() { Fate::Stored } else { above.fate },
-                        can_fail: above.can_fail || legality::can_fail(&apply.operator, facts),
+                        can_fail: above.can_fail || legality::can_fail(&apply.operator, estimates),
                         ..above
                     };
                     let taken = self.offer(offer, &mut apply.input, below, above);
@@ -277,7 +279,7 @@ impl Courier<'_> {
     }
 
     fn note_distortion(&mut self, offer: &Offer<'_>, distorts: bool) {
-        let scans = || Narrowing::Distortion(self.situation.facts.scans_in(offer.side));
+        let scans = || Narrowing::Distortion(self.situation.estimates.scans_in(offer.side));
         self.narrowings.extend(distorts.then(scans));
     }
 
@@ -319,7 +321,7 @@ impl Courier<'_> {
         let pairs = join.key_columns(owner).into_iter().zip(join.key_columns(other(owner)));
         let twins = pairs.filter(|pair| pair.0 == column).map(|pair| (other(owner), pair.1));
         let can_fail = above.can_fail
-            || join.residual.iter().any(|&it| self.situation.facts.expr(it).fallible);
+            || join.residual.iter().any(|&it| self.situation.estimates.expr(it).fallible);
         let mut taken = false;
         for (side, column) in twins.chain([(owner, column)]).collect::<Vec<_>>() {
             // A preserved row whose matches were dropped passes for one that has none.
@@ -356,22 +358,22 @@ impl Courier<'_> {
             Narrowing::Rows { scan: id, share, .. } if id == scan.id => share,
             _ => 1.0,
         });
-        let rows = self.situation.facts.scan_rows(scan.id) * scan.share * left.product::<f64>();
-        let (hoped, expected) = offer.passing(self.situation.facts, column);
+        let rows = self.situation.estimates.scan_rows(scan.id) * scan.share * left.product::<f64>();
+        let (hoped, expected) = offer.passing(self.situation.estimates, column);
         // A filter that is missing costs far more than a vain one, where rows would be stored.
         let least = if fate == Fate::Stored { hoped } else { expected };
         let dropped = 1.0 - (least + expected) / 2.0;
         let fills_range = 2.0 * offer.distinct > offer.span.room();
         let most = if fills_range { MOST_PASSING_A_RANGE } else { MOST_PASSING };
         let saved = if least > most { 0.0 } else { rows * dropped * fate.nanoseconds() };
-        let scanned = self.situation.facts.table_rows[scan.table.index()] * scan.share;
+        let scanned = self.situation.estimates.table_rows[scan.table.index()] * scan.share;
         let waiting = self
             .situation
             .costs
             .slots()
             .min(self.situation.costs.widest(scanned * cost::STORED_ROW));
         let cost = offer.rows.0 as f64 * COST_OF_A_KEY * waiting as f64;
-        if too_many(self.situation.facts, self.situation.costs, offer.key, offer.rows)
+        if too_many(self.situation.estimates, self.situation.costs, offer.key, offer.rows)
             || (scanned < FEWEST_ROWS_SCANNED || saved < cost) && !self.insists
         {
             return false;
@@ -398,9 +400,9 @@ impl Courier<'_> {
         if scan.spans.contains_key(&pair) {
             return false;
         }
-        let before = rows_of(&self.situation.facts.sift(scan).0) as f64;
+        let before = rows_of(&self.situation.estimates.sift(scan).0) as f64;
         scan.spans.insert(pair, offer.span);
-        let left = rows_of(&self.situation.facts.sift(scan).0) as f64 / before.max(1.0);
+        let left = rows_of(&self.situation.estimates.sift(scan).0) as f64 / before.max(1.0);
         let pays = left <= MOST_PASSING_A_RANGE
             && (before >= FEWEST_ROWS_SCANNED || self.situation.chaos.is_some());
         if pays {

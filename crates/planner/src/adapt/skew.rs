@@ -11,7 +11,7 @@ use pivotwell_protocol::{BUCKETS, Blocks, Bytes, PivotKind, Rows, Side, Size};
 use super::{Pivot, Site, Situation};
 use crate::checkpoint::Trigger;
 use crate::cost::SMALLEST_TASK;
-use crate::facts::{Facts, in_buckets, restricted, selected_buckets};
+use crate::estimates::{Estimates, in_buckets, restricted, selected_buckets};
 use crate::legality;
 use crate::plan::{Join, Plan, Role};
 
@@ -33,16 +33,16 @@ pub fn split_skew(
     situation: &Situation<'_>,
     &Site { join, starts, .. }: &Site<'_>,
 ) -> Option<Pivot> {
-    let facts = situation.facts;
-    if !legality::may_replicate_build(join, facts) {
+    let estimates = situation.estimates;
+    if !legality::may_replicate_build(join, estimates) {
         return None;
     }
     let (probe, build) =
         (join.probe.sealed_parts().filter(|_| starts)?, join.build.sealed_parts()?);
-    let whole = facts.parts_size(&probe) + facts.parts_size(&build);
+    let whole = estimates.parts_size(&probe) + estimates.parts_size(&build);
     let too_much =
         (work(whole) * SHARE_OF_THE_STAGE / situation.costs.slots() as f64).max(LEAST_HOT_WORK);
-    let mut hot = outstanding_buckets(facts, join, &probe, &build);
+    let mut hot = outstanding_buckets(estimates, join, &probe, &build);
     // A join that had to be cut finer has shown that its rows cost more than their size says.
     let forced = match situation.chaos {
         Some(chaos) if chaos.insists(join.id) || join.history.resized => 2,
@@ -64,21 +64,21 @@ pub fn split_skew(
         estimated: Some(Size { rows: Rows(even(whole.rows.0)), bytes: Bytes(even(whole.bytes.0)) }),
         observed: size,
     };
-    let parts = divided(join, hot, &probe, &build, facts);
+    let parts = divided(join, hot, &probe, &build, estimates);
     Some(Pivot::new(PivotKind::SplitSkew, join, trigger, parts))
 }
 
 /// The buckets that stood out on either side, the most work first.
 fn outstanding_buckets(
-    facts: &Facts,
+    estimates: &Estimates,
     join: &Join,
     probe: &[Blocks],
     build: &[Blocks],
 ) -> Vec<Bucket> {
-    let (hot_probe, hot_build) = (facts.hot_buckets(probe), facts.hot_buckets(build));
+    let (hot_probe, hot_build) = (estimates.hot_buckets(probe), estimates.hot_buckets(build));
     let nulls =
-        join.keys.iter().filter(|key| !key.null_safe).map(|key| facts.null_share(key.build));
-    let null_rows = nulls.fold(0.0, f64::max) * facts.parts_size(build).rows.0 as f64;
+        join.keys.iter().filter(|key| !key.null_safe).map(|key| estimates.null_share(key.build));
+    let null_rows = nulls.fold(0.0, f64::max) * estimates.parts_size(build).rows.0 as f64;
     let mut numbers: Vec<u16> = hot_probe.keys().chain(hot_build.keys()).copied().collect();
     let left = probe.iter().map(|part| selected_buckets(&part.selection));
     if join.history.resized && left.clone().all(|buckets| buckets.len() <= FEW_BUCKETS) {
@@ -90,9 +90,9 @@ fn outstanding_buckets(
         .into_iter()
         .map(|number| {
             let [probe, build] = [probe, build]
-                .map(|parts| facts.parts_size(&in_buckets(parts, number..number + 1)));
+                .map(|parts| estimates.parts_size(&in_buckets(parts, number..number + 1)));
             // A key that is frequent on both sides multiplies, unless it is the NULL that matches nothing.
-            let is_null = crate::facts::factor_between(null_rows, build.rows.0 as f64) < 1.2;
+            let is_null = crate::estimates::factor_between(null_rows, build.rows.0 as f64) < 1.2;
             let multiplies =
                 hot_probe.contains_key(&number) && hot_build.contains_key(&number) && !is_null;
             let tests_pairs = join.kind.yields_pairs() || !join.residual.is_empty();
@@ -122,7 +122,7 @@ fn divided(
     mut hot: Vec<Bucket>,
     probe: &[Blocks],
     build: &[Blocks],
-    facts: &Facts,
+    estimates: &Estimates,
 ) -> Plan {
     hot.sort_by_key(|bucket| bucket.number);
     let part = |role, buckets: &[Range<u16>]| {
@@ -144,7 +144,7 @@ fn divided(
         let chosen = hot.iter().filter(|bucket| {
             // Marks would fix the place of a join that multiplies, which may yet need a better one.
             let stays = bucket.multiplies && join.kind.preserves(Side::Probe);
-            flip == (legality::may_flip(join, facts)
+            flip == (legality::may_flip(join, estimates)
                 && !stays
                 && work(bucket.build) > work(bucket.probe))
         });

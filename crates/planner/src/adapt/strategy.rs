@@ -9,18 +9,23 @@ use pivotwell_protocol::{PivotKind, Side, Size, Strategy};
 use super::{Pivot, Site, Situation};
 use crate::checkpoint::Trigger;
 use crate::cost::{Costs, WORTHWHILE};
-use crate::facts::Facts;
+use crate::estimates::Estimates;
 use crate::legality;
 use crate::plan::{Columns, Join, Role};
 
-pub fn cheaper_strategy(facts: &Facts, costs: &Costs, join: &Join, needed: &Columns) -> Strategy {
-    if !legality::may_replicate_build(join, facts) {
+pub fn cheaper_strategy(
+    estimates: &Estimates,
+    costs: &Costs,
+    join: &Join,
+    needed: &Columns,
+) -> Strategy {
+    if !legality::may_replicate_build(join, estimates) {
         return Strategy::Shuffle;
     }
     if join.intersects {
         return Strategy::Broadcast;
     }
-    let [probe, build] = [Side::Probe, Side::Build].map(|side| facts.input(join, side, needed));
+    let [probe, build] = [Side::Probe, Side::Build].map(|side| estimates.input(join, side, needed));
     costs.best(probe, build, !join.keys.is_empty(), join.kind.preserves(Side::Build)).0
 }
 
@@ -28,9 +33,11 @@ pub fn cheaper_strategy(facts: &Facts, costs: &Costs, join: &Join, needed: &Colu
 pub fn too_large_to_broadcast(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
     let (join, limit) = (site.join, situation.costs.broadcast_limit);
     let open = join.strategy == Strategy::Broadcast && !join.history.weighed;
-    (open && legality::may_change_strategy(join) && measured(situation.facts, join).bytes > limit)
+    (open
+        && legality::may_change_strategy(join)
+        && measured(situation.estimates, join).bytes > limit)
         .then(|| {
-            let found = describe_build(situation.facts, join);
+            let found = describe_build(situation.estimates, join);
             refuse(situation, join, format!("{found}, above the broadcast limit of {limit}"))
         })
         .map(|pivot| unlogged_if_added(pivot, join))
@@ -61,14 +68,14 @@ fn at_sealing(situation: &Situation<'_>, &Site { join, needed, .. }: &Site<'_>) 
     if fixed || situation.chaos.is_some_and(|chaos| chaos.defers(join.id)) {
         return None;
     }
-    let cheaper = || cheaper_strategy(situation.facts, situation.costs, join, needed);
+    let cheaper = || cheaper_strategy(situation.estimates, situation.costs, join, needed);
     let (to, why) = if may_broadcast(situation, join) && cheaper() == Strategy::Broadcast {
         (Strategy::Broadcast, "small enough to broadcast")
     } else {
         (Strategy::Shuffle, "so its copies would cost more than a shuffle")
     };
     (to != join.strategy).then(|| {
-        let reason = format!("{}, {why}", describe_build(situation.facts, join));
+        let reason = format!("{}, {why}", describe_build(situation.estimates, join));
         let trigger = situation.about_build(join, reason);
         unlogged_if_added(change(situation, join.clone(), to, trigger), join)
     })
@@ -76,7 +83,7 @@ fn at_sealing(situation: &Situation<'_>, &Site { join, needed, .. }: &Site<'_>) 
 
 /// Weighs finishing the join as it is against halting it, and finishing it the other way.
 fn on_review(situation: &Situation<'_>, site: &Site<'_>, trigger: &Trigger) -> Option<Pivot> {
-    let (join, facts) = (site.join, situation.facts);
+    let (join, estimates) = (site.join, situation.estimates);
     let to = match join.strategy {
         Strategy::Broadcast if !join.keys.is_empty() && !join.intersects => Strategy::Shuffle,
         Strategy::Shuffle if may_broadcast(situation, join) => Strategy::Broadcast,
@@ -87,7 +94,7 @@ fn on_review(situation: &Situation<'_>, site: &Site<'_>, trigger: &Trigger) -> O
     }
     let rest = situation.halted_join(join);
     let [probe, build] =
-        [Side::Probe, Side::Build].map(|side| facts.input(&rest, side, site.needed));
+        [Side::Probe, Side::Build].map(|side| estimates.input(&rest, side, site.needed));
     let marked = join.kind.preserves(Side::Build);
     let cost = |strategy| situation.costs.join(strategy, probe, build, marked);
     let reason = format!("{}, so a {to} costs less for the rest", trigger.reason);
@@ -100,9 +107,9 @@ fn on_review(situation: &Situation<'_>, site: &Site<'_>, trigger: &Trigger) -> O
 /// Whether the build side has sealed small enough, and no worker has refused it.
 pub fn may_broadcast(situation: &Situation<'_>, join: &Join) -> bool {
     !join.history.build_ruled_out
-        && legality::may_replicate_build(join, situation.facts)
+        && legality::may_replicate_build(join, situation.estimates)
         && join.build.sealed_parts().is_some()
-        && measured(situation.facts, join).bytes <= situation.costs.broadcast_limit
+        && measured(situation.estimates, join).bytes <= situation.costs.broadcast_limit
 }
 
 /// Gives another strategy to `rest`, a join through which no stage runs.
@@ -126,13 +133,13 @@ fn unlogged_if_added(mut pivot: Pivot, join: &Join) -> Pivot {
     pivot
 }
 
-fn measured(facts: &Facts, join: &Join) -> Size {
+fn measured(estimates: &Estimates, join: &Join) -> Size {
     let sealed = join.build.sealed_parts();
-    sealed.map_or_else(|| facts.committed(&join.build), |parts| facts.parts_bound(&parts))
+    sealed.map_or_else(|| estimates.committed(&join.build), |parts| estimates.parts_bound(&parts))
 }
 
-fn describe_build(facts: &Facts, join: &Join) -> String {
+fn describe_build(estimates: &Estimates, join: &Join) -> String {
     let state = if join.build.sealed_parts().is_some() { "sealed at" } else { "has reached" };
-    let size = measured(facts, join);
+    let size = measured(estimates, join);
     format!("the build side {state} {} rows and {}", size.rows, size.bytes)
 }

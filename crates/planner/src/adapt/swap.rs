@@ -12,12 +12,12 @@ const MARGIN: f64 = 1.5;
 
 /// Swaps a shuffle whose supposed probe side has sealed smaller than its build side.
 pub fn swap_sealed_sides(situation: &Situation<'_>, site: &Site<'_>) -> Option<Pivot> {
-    let (join, facts) = (site.join, situation.facts);
+    let (join, estimates) = (site.join, situation.estimates);
     if !site.starts || !may_swap(situation, join) {
         return None;
     }
-    let probe = facts.parts_bound(&join.probe.sealed_parts()?);
-    let build = facts.parts_size(&join.build.sealed_parts()?);
+    let probe = estimates.parts_bound(&join.probe.sealed_parts()?);
+    let build = estimates.parts_size(&join.build.sealed_parts()?);
     (probe.bytes.0 as f64 * MARGIN < build.bytes.0 as f64).then(|| {
         let reason = format!(
             "the probe side sealed at {} rows and {}, below the build side's {} and {}",
@@ -28,7 +28,7 @@ pub fn swap_sealed_sides(situation: &Situation<'_>, site: &Site<'_>) -> Option<P
 }
 
 pub fn may_swap(situation: &Situation<'_>, join: &Join) -> bool {
-    legality::may_flip(join, situation.facts)
+    legality::may_flip(join, situation.estimates)
         && !situation.has_swapped(join)
         && situation.allowance.affords(join.account)
 }

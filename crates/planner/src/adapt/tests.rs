@@ -72,7 +72,10 @@ fn report(story: &mut Story, read: u64, fanouts: &[f64]) {
 fn believe(planner: &mut Planner, fanout: f64) {
     let places = planner.places();
     let key = places.last().unwrap().join.keys[0];
-    planner.facts.corrections.insert((key.probe.min(key.build), key.probe.max(key.build)), fanout);
+    planner
+        .estimates
+        .corrections
+        .insert((key.probe.min(key.build), key.probe.max(key.build)), fanout);
 }
 
 #[test]
@@ -172,7 +175,7 @@ fn a_shuffle_becomes_a_broadcast_if_enough_of_its_probe_side_is_left() {
     let tables = [("scans", 3_000_000, 3_000_000), ("vans", 2_000_000, 2_000_000)];
     let mut story = scanning(Story::new(&tables, as_written(JoinStrategy::Shuffle)), 1);
     assert!(ask(&story.planner, strategy::cheaper).is_none());
-    story.planner.facts.exchanges.last_mut().unwrap().expected.rows = Rows(3_000_000_000);
+    story.planner.estimates.exchanges.last_mut().unwrap().expected.rows = Rows(3_000_000_000);
     let pivot = ask(&story.planner, strategy::cheaper).unwrap();
     assert_eq!((pivot.kind, pivot.payers.len()), (PivotKind::ShuffleToBroadcast, 1));
     assert!(!pivot.replacement.any(&|node| matches!(node, Plan::Filling(_))));
@@ -181,7 +184,7 @@ fn a_shuffle_becomes_a_broadcast_if_enough_of_its_probe_side_is_left() {
 #[test]
 fn a_broadcast_that_the_workers_hold_stays_one_however_little_is_left() {
     let mut story = scanning(Story::new(&[STAR[0], STAR[2]], as_written(JoinStrategy::Auto)), 1);
-    story.planner.facts.scans[0].selectivity = 1e-6;
+    story.planner.estimates.scans[0].selectivity = 1e-6;
     assert_eq!(story.planner.places()[0].join.strategy, Strategy::Broadcast);
     assert!(ask(&story.planner, strategy::cheaper).is_none());
 }

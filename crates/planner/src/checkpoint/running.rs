@@ -47,7 +47,7 @@ impl Planner {
             let Some(fanout) = fanout else { continue };
             let (counted, probed) = (so_far.joins[step], rest.joins[step].probed);
             let (expected, projected) = (probed * believed, probed * fanout);
-            let size = |rows| self.facts.size(rows, &join.output);
+            let size = |rows| self.estimates.size(rows, &join.output);
             let (whole, share) = (size(projected), counted.probed / probed);
             let projection = Projection { whole, counted: size(counted.yielded), share };
             diverged |= self.compare(size(expected), projection, |_| {
@@ -69,7 +69,7 @@ impl Planner {
             return false;
         }
         let joins = stage.forecast.so_far().joins.into_iter().zip(stage.joins());
-        let made = joins.map(|(counts, join)| self.facts.size(counts.made, &join.output));
+        let made = joins.map(|(counts, join)| self.estimates.size(counts.made, &join.output));
         let observed = made.max_by_key(|size| size.rows).unwrap_or_default();
         let reason = format!(
             "the stage that runs {} is on course for {:.1} times its expected work",
@@ -84,12 +84,12 @@ impl Planner {
     /// If anything has asked for a new plan, brings all estimates up to date, however little they
     /// have strayed, and lists the joins to weigh.
     pub(crate) fn begin_review(&mut self, heeds_drift: bool) -> Option<Review> {
-        if self.facts.effort.is_spent() {
+        if self.estimates.effort.is_spent() {
             return None;
         }
         let surprise = self.surprise.take().map(|it| it.trigger);
         let trigger = surprise
-            .or_else(|| self.postponed.take_if(|_| !self.facts.effort.is_saving()))
+            .or_else(|| self.postponed.take_if(|_| !self.estimates.effort.is_saving()))
             .or_else(|| heeds_drift.then(|| self.drift())?)?;
         self.greatest_reviewed =
             self.greatest_since_review.take().or(self.greatest_reviewed.take());
@@ -108,12 +108,12 @@ impl Planner {
         }
         self.estimate_shared();
         self.considered = self.join_estimates();
-        Some(Review::of_near_joins(trigger, &self.plans, &self.facts))
+        Some(Review::of_near_joins(trigger, &self.plans, &self.estimates))
     }
 
     /// All below `node` has been calibrated.
     fn calibrate(&mut self, node: &Plan) {
-        if self.facts.effort.is_spent() {
+        if self.estimates.effort.is_spent() {
             return;
         }
         if !matches!(node, Plan::Union(_)) {
@@ -123,32 +123,32 @@ impl Planner {
             Plan::Source(source) => source.stage.into_iter().for_each(|id| self.calibrate_scan(id)),
             Plan::Join(join) if legality::may_change_strategy(join) => self.calibrate_join(join),
             Plan::Filling(filling) => {
-                let exchange = self.facts.exchange(filling.exchange);
+                let exchange = self.estimates.exchange(filling.exchange);
                 let Some(input) = &filling.input else { return };
                 if exchange.layout == Layout::Result {
                     return;
                 }
                 // Slices that a limit ends early say nothing of the rest, but other counts do.
                 if exchange.enough.is_some() {
-                    let to_come = self.facts.rows(&self.situation().halted(input));
+                    let to_come = self.estimates.rows(&self.situation().halted(input));
                     let rows = exchange.size.rows.0 as f64 + to_come;
-                    self.facts.exchange_mut(filling.exchange).expected =
-                        self.facts.size(rows, &filling.columns);
+                    self.estimates.exchange_mut(filling.exchange).expected =
+                        self.estimates.size(rows, &filling.columns);
                     return;
                 }
                 let writers: Vec<_> =
                     input.driving_stages().iter().map(|id| &self.stages[id.index()]).collect();
                 let counted: f64 =
                     writers.iter().map(|it| it.projected_rows() - it.counts.written.0 as f64).sum();
-                let believed = self.facts.rows(&self.situation().halted(input));
+                let believed = self.estimates.rows(&self.situation().halted(input));
                 let told = writers.len() == input.drivers().len() && !writers.is_empty();
                 let to_come = match told && writers.iter().all(|it| it.is_telling()) {
                     true => counted,
                     false => believed.max(counted),
                 };
                 let expected =
-                    self.facts.size(exchange.size.rows.0 as f64 + to_come, &filling.columns);
-                self.facts.exchange_mut(filling.exchange).expected = expected;
+                    self.estimates.size(exchange.size.rows.0 as f64 + to_come, &filling.columns);
+                self.estimates.exchange_mut(filling.exchange).expected = expected;
                 self.calibrate_filters(input, counted / believed.max(1.0));
             }
             _ => {}
@@ -171,10 +171,10 @@ impl Planner {
             return;
         }
         for filter in filters {
-            let believed = self.facts.kept_share(filter).max(f64::MIN_POSITIVE);
+            let believed = self.estimates.kept_share(filter).max(f64::MIN_POSITIVE);
             let kept = (believed * excess).min(1.0);
             excess /= kept / believed;
-            self.facts.kept_shares.insert(filter, kept);
+            self.estimates.kept_shares.insert(filter, kept);
         }
     }
 
@@ -183,7 +183,7 @@ impl Planner {
         let Some(scan) = stage.scan else { return };
         let passing = stage.forecast.remainder().source
             / (stage.input_rows - stage.committed_input_rows).max(1.0);
-        let scan = &mut self.facts.scans[scan.0];
+        let scan = &mut self.estimates.scans[scan.0];
         if passing > scan.selectivity * scan.runtime_selectivity {
             scan.observe(passing.min(1.0));
         }
@@ -199,7 +199,7 @@ impl Planner {
             ))
         });
         let Some((fanout, multiway)) = counted else { return };
-        let believed = self.facts.join_rows(join) / self.facts.rows(&join.probe).max(1.0);
+        let believed = self.estimates.join_rows(join) / self.estimates.rows(&join.probe).max(1.0);
         // Workers that choose their own order steer round a fan-out, and so hide it.
         let is_part = !legality::may_change_strategy(join);
         if believed == 0.0 || (multiway || is_part) && fanout < believed {
@@ -227,22 +227,22 @@ impl Planner {
                 fanouts(stage).get(step).copied()?? * stage.forecast.remainder().joins[step].probed,
             )
         });
-        let (projected, believed) = (yields.sum::<f64>(), self.facts.join_rows(&whole));
+        let (projected, believed) = (yields.sum::<f64>(), self.estimates.join_rows(&whole));
         if projected > believed && legality::is_plain(&whole) {
             self.correct(&whole, projected / believed);
         }
     }
 
     fn correct(&mut self, join: &Join, factor: f64) {
-        if self.facts.effort.is_spent() {
+        if self.estimates.effort.is_spent() {
             return;
         }
         let correction = match join.keys.first().filter(|_| join.kind == JoinKind::Inner) {
             Some(key) => {
                 let pair = (key.probe.min(key.build), key.probe.max(key.build));
-                self.facts.corrections.entry(pair).or_insert(1.0)
+                self.estimates.corrections.entry(pair).or_insert(1.0)
             }
-            None => self.facts.join_corrections.entry(join.id).or_insert(1.0),
+            None => self.estimates.join_corrections.entry(join.id).or_insert(1.0),
         };
         *correction *= factor;
     }

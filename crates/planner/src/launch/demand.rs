@@ -44,7 +44,7 @@ impl Planner {
     /// have come and have been tried. A shuffle is final, and a large table is dear to copy.
     pub(crate) fn awaits_probe_side(&self, join: &Join, needed: &Columns) -> bool {
         let dear = || {
-            let build = self.facts.input(join, Side::Build, needed);
+            let build = self.estimates.input(join, Side::Build, needed);
             cost::moved(build.rows, build.width) * self.costs.slots() as f64 > CHEAP_WORK
         };
         !join.history.weighed

@@ -5,13 +5,16 @@ use pivotwell_protocol::{
     Multiway, Side, Step,
 };
 
-use crate::facts::Facts;
+use crate::estimates::Estimates;
 
-pub fn runs(steps: &[Step], facts: &Facts) -> Vec<Multiway> {
+pub fn runs(steps: &[Step], estimates: &Estimates) -> Vec<Multiway> {
     let (mut found, mut first) = (Vec::new(), 0);
     while first < steps.len() {
-        let mut run =
-            Run { facts, joins: Vec::new(), multiway: Multiway { first, ..Multiway::default() } };
+        let mut run = Run {
+            estimates,
+            joins: Vec::new(),
+            multiway: Multiway { first, ..Multiway::default() },
+        };
         for step in steps[first..].iter().take(MOST_MULTIWAY_JOINS) {
             match step {
                 Step::Join(join) if run.admit(join) => {}
@@ -25,7 +28,7 @@ pub fn runs(steps: &[Step], facts: &Facts) -> Vec<Multiway> {
 }
 
 struct Run<'a> {
-    facts: &'a Facts,
+    estimates: &'a Estimates,
     joins: Vec<&'a protocol::Join>,
     multiway: Multiway,
 }
@@ -33,7 +36,7 @@ struct Run<'a> {
 impl<'a> Run<'a> {
     /// Adds `join` to the run, if it commutes with the others.
     fn admit(&mut self, join: &'a protocol::Join) -> bool {
-        let steady = join.residual.iter().all(|&expr| !self.facts.expr(expr).volatile);
+        let steady = join.residual.iter().all(|&expr| !self.estimates.expr(expr).volatile);
         // The planner's own joins have the same ids on both sides.
         let apart = join.keys.iter().all(|key| key.probe != key.build && !key.null_safe);
         if join.build.broadcast.is_none() || join.keys.is_empty() || !steady || !apart {
@@ -69,7 +72,7 @@ impl<'a> Run<'a> {
             }
             _ => return false,
         }
-        let residual = join.residual.iter().flat_map(|&expr| &self.facts.expr(expr).columns);
+        let residual = join.residual.iter().flat_map(|&expr| &self.estimates.expr(expr).columns);
         self.multiway
             .reads
             .push(residual.copied().chain(join.keys.iter().map(|key| key.probe)).collect());
@@ -102,9 +105,9 @@ impl<'a> Run<'a> {
 
     /// One that needs no join of the run stays with `own`.
     fn condition(&self, expr: ExprId, own: Members) -> Condition {
-        let columns = self.facts.expr(expr).columns.clone();
+        let columns = self.estimates.expr(expr).columns.clone();
         let guards = self.joins.iter().enumerate().filter(|(_, join)| {
-            self.facts.is_guarded_by(expr, || self.facts.scans_in(&join.build.side))
+            self.estimates.is_guarded_by(expr, || self.estimates.scans_in(&join.build.side))
         });
         let needs = guards.map(|(at, _)| 1 << at).chain(columns.iter().map(|&it| self.owner(it)));
         let needs = Some(needs.fold(0, |all, needs| all | needs)).filter(|&needs| needs != 0);

@@ -16,7 +16,7 @@ impl Planner {
         needed: &Columns,
     ) -> protocol::Join {
         let side = join.build.sealed_parts().unwrap_or_default();
-        let columns = &join.build.columns() & &self.facts.needed_of(join, Side::Build, needed);
+        let columns = &join.build.columns() & &self.estimates.needed_of(join, Side::Build, needed);
         let shown = [(Side::Probe, probe_columns), (Side::Build, &columns)]
             .into_iter()
             .filter(|side| join.shows(side.0));
@@ -26,7 +26,7 @@ impl Planner {
             output.push(mark);
         }
         let build = Build {
-            size: self.facts.parts_bound(&side),
+            size: self.estimates.parts_bound(&side),
             side,
             columns: columns.into_iter().collect(),
             broadcast: None,
@@ -70,13 +70,13 @@ impl Planner {
         columns.extend(
             join.residual
                 .iter()
-                .flat_map(|&expr| &self.facts.expr(expr).columns)
+                .flat_map(|&expr| &self.estimates.expr(expr).columns)
                 .filter(|column| own.contains(column)),
         );
         let mut distinct = Columns::new();
         columns.retain(|&column| distinct.insert(column));
-        let expected = self.facts.size(self.facts.rows(&join.build), &columns);
-        let exchange = self.facts.add_exchange(Layout::Hashed(columns.clone()), expected);
+        let expected = self.estimates.size(self.estimates.rows(&join.build), &columns);
+        let exchange = self.estimates.add_exchange(Layout::Hashed(columns.clone()), expected);
 
         let kind = match join.kind {
             JoinKind::Semi(_) => JoinKind::Semi(Side::Probe),

@@ -7,7 +7,7 @@
 use pivotwell_protocol::{ColumnId, Operator};
 
 use crate::cost::{MOST_PASSING, STORED_ROW};
-use crate::facts::Facts;
+use crate::estimates::Estimates;
 use crate::graph::{Graph, Set};
 use crate::legality;
 use crate::plan::{Origin, Plan};
@@ -46,8 +46,8 @@ pub fn inlets(graph: &Graph<'_>) -> Vec<Inlet> {
     });
     let inlet = |(index, column, senders): (usize, ColumnId, Set)| {
         let input = &graph.inputs[index];
-        let work = stored_below(graph.facts, input.plan, column).filter(|&work| work > 0.0)?;
-        let values = graph.facts.domain(column, input.rows).distinct;
+        let work = stored_below(graph.estimates, input.plan, column).filter(|&work| work > 0.0)?;
+        let values = graph.estimates.domain(column, input.rows).distinct;
         Some(Inlet { input: 1 << index, senders, values, work })
     };
     let mut inlets: Vec<_> = equated.chain(attached).filter_map(inlet).collect();
@@ -56,25 +56,25 @@ pub fn inlets(graph: &Graph<'_>) -> Vec<Inlet> {
 }
 
 /// The work on the way up from the scans that a filter on `column` would reach, if there are any.
-fn stored_below(facts: &Facts, plan: &Plan, column: ColumnId) -> Option<f64> {
+fn stored_below(estimates: &Estimates, plan: &Plan, column: ColumnId) -> Option<f64> {
     match plan {
         Plan::Source(source) => matches!(source.origin, Origin::Table(_)).then_some(0.0),
         Plan::Apply(apply) => {
             let column = legality::filter_column_below(&apply.operator, column)?;
-            let below = stored_below(facts, &apply.input, column)?;
+            let below = stored_below(estimates, &apply.input, column)?;
             let stores =
                 matches!(apply.operator, Operator::PartialAggregate(_) | Operator::Window(_));
-            Some(below + if stores { facts.rows(&apply.input) * STORED_ROW } else { 0.0 })
+            Some(below + if stores { estimates.rows(&apply.input) * STORED_ROW } else { 0.0 })
         }
         Plan::Union(inputs) => inputs
             .iter()
-            .filter_map(|input| stored_below(facts, input, column))
+            .filter_map(|input| stored_below(estimates, input, column))
             .reduce(|a, b| a + b),
         Plan::Join(join) => {
             let side = legality::side_to_filter(join, column)?;
-            stored_below(facts, join.side(side), column)
+            stored_below(estimates, join.side(side), column)
         }
-        Plan::Filling(filling) => stored_below(facts, filling.input.as_ref()?, column),
+        Plan::Filling(filling) => stored_below(estimates, filling.input.as_ref()?, column),
         Plan::Awaited(..) | Plan::Recursive(_) => None,
     }
 }

@@ -216,7 +216,7 @@ impl<'a> Drawing<'a> {
     }
 
     fn node(&self, relation: &Relation, version: &Version) -> PlanNode {
-        let (facts, tallies) = (&self.planner.facts, self.tallies_of(relation));
+        let (estimates, tallies) = (&self.planner.estimates, self.tallies_of(relation));
         let earlier = |tally: &&&Tally| match relation.stage {
             Some(stage) => tally.stage < stage,
             None => tally.stage.index() < version.stages && !version.running.contains(&tally.stage),
@@ -248,7 +248,7 @@ impl<'a> Drawing<'a> {
             What::Scan { id, table, narrowed: own, .. } => {
                 let narrowed_on: Vec<_> = own.iter().map(|filter| filter.column).collect();
                 let filtered = !narrowed_on.is_empty();
-                let rows = facts.table_rows[table.index()] * facts.scans[id.0].selectivity;
+                let rows = estimates.table_rows[table.index()] * estimates.scans[id.0].selectivity;
                 node.runtime_filter = filtered.then(|| self.planner.names(&narrowed_on));
                 node.rows_unfiltered = (narrowed || filtered).then(|| rows.round());
             }
@@ -274,7 +274,7 @@ impl<'a> Drawing<'a> {
         let planner = self.planner;
         match what {
             What::Scan { table, filters, .. } => {
-                let name = planner.facts.tables[table.index()].name.clone();
+                let name = planner.estimates.tables[table.index()].name.clone();
                 (NodeKind::Scan, name, planner.texts(filters.iter().copied(), " and "))
             }
             What::Join(join) => {

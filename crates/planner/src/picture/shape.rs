@@ -7,7 +7,7 @@ use pivotwell_protocol::{
     Rows, RuntimeFilter, Step, Strategy, TableId, Window,
 };
 
-use crate::facts::Facts;
+use crate::estimates::Estimates;
 use crate::forecast::JoinFlow;
 use crate::plan::{Awaited, Origin, Plan, ScanId};
 use crate::planner::Planner;
@@ -72,12 +72,12 @@ impl Shape {
         let mut room = MAX_NODES;
         let result_first = planner.plans.iter().rev();
         let mut shapes: Vec<_> =
-            result_first.map(|plan| Self::of_plan(plan, &planner.facts, &mut room)).collect();
+            result_first.map(|plan| Self::of_plan(plan, &planner.estimates, &mut room)).collect();
         shapes.reverse();
         shapes
     }
 
-    fn of_plan(plan: &Plan, facts: &Facts, room: &mut usize) -> Self {
+    fn of_plan(plan: &Plan, estimates: &Estimates, room: &mut usize) -> Self {
         let what = match plan {
             _ if *room == 0 => return Self::leaf(What::Other("Not shown")),
             Plan::Source(source) => match &source.origin {
@@ -87,12 +87,12 @@ impl Shape {
                 Origin::Sealed { parts, .. } => return Self::sealed(parts),
             },
             Plan::Apply(apply) if is_shown(&apply.operator) => What::Apply(apply.operator.clone()),
-            Plan::Apply(apply) => return Self::of_plan(&apply.input, facts, room),
+            Plan::Apply(apply) => return Self::of_plan(&apply.input, estimates, room),
             Plan::Join(join) => join!(join, join.strategy),
             Plan::Union(_) => What::Union,
             Plan::Filling(filling) => {
                 return match &filling.input {
-                    Some(input) => Self::of_plan(input, facts, room),
+                    Some(input) => Self::of_plan(input, estimates, room),
                     None => Self::leaf(What::Sealed([filling.exchange].into())),
                 };
             }
@@ -103,8 +103,8 @@ impl Shape {
         };
         *room -= 1;
         let children = plan.children().into_iter().take(*room + 1);
-        let inputs = children.map(|child| Self::of_plan(child, facts, room)).collect();
-        Self { what, inputs, estimate: Some(facts.rows(plan)), counted: None }
+        let inputs = children.map(|child| Self::of_plan(child, estimates, room)).collect();
+        Self { what, inputs, estimate: Some(estimates.rows(plan)), counted: None }
     }
 
     pub fn of_stage(stage: &Launched) -> Self {
@@ -159,7 +159,7 @@ impl Shape {
     fn count(&mut self, rows: Rows) {
         self.counted = Some(rows);
         if let What::Apply(
-            Operator::Sort { fetch: None, .. } | Operator::Window(Window { shortlist: None, .. }),
+            Operator::Sort { fetch: None, .. } | Operator::Window(Window { top_n: None, .. }),
         ) = self.what
             && let [input @ Self { what: What::Apply(_), .. }] = &mut self.inputs[..]
         {

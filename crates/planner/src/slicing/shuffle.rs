@@ -9,7 +9,7 @@ use pivotwell_protocol::{ALL_BUCKETS, BUCKETS, Blocks, Bytes, Side, Size};
 
 use super::{LARGEST_BUCKET_SLICE, Portion, SHUFFLE_WAVES, Slicer, pack};
 use crate::cost::SMALLEST_TASK;
-use crate::facts::{in_buckets, selected_buckets};
+use crate::estimates::{in_buckets, selected_buckets};
 
 /// Calls on so few holders cost a slice nothing worth counting.
 const FEW_HOLDERS: u64 = 16;
@@ -30,7 +30,7 @@ impl Slicer<'_> {
 
     pub(super) fn by_buckets(&self, parts: &[Blocks]) -> Vec<Portion> {
         let builds = self.partitioned_builds();
-        let built = self.facts.parts_size(&builds);
+        let built = self.estimates.parts_size(&builds);
         let all = [parts, &builds].concat();
         let memory = self.costs.capacity.worker_memory.0 * u64::from(self.costs.capacity.workers)
             / self.costs.slots() as u64;
@@ -38,18 +38,19 @@ impl Slicer<'_> {
         let largest =
             LARGEST_BUCKET_SLICE.0.max((4 * calls).min(memory / 12)).min(memory / 8).max(1);
         let (slots, bytes) =
-            (self.costs.slots() as f64, self.facts.parts_size(&all).bytes.0 as f64);
+            (self.costs.slots() as f64, self.estimates.parts_size(&all).bytes.0 as f64);
         let waves = (bytes / slots / calls.max(1) as f64).sqrt();
         // A second wave that is not full would leave most slots idle for as long as it lasts.
         let waves = if waves < 1.5 { 1.0 } else { waves.max(2.0) };
         let most = if calls == 0 { usize::MAX } else { (waves * slots) as usize };
-        let held = if builds.is_empty() { self.facts.parts_size(parts).bytes } else { built.bytes };
+        let held =
+            if builds.is_empty() { self.estimates.parts_size(parts).bytes } else { built.bytes };
         let count = self
             .count(built.rows.0 as f64 * 15.0 + built.bytes.0 as f64, SHUFFLE_WAVES)
             .min(most)
             .max((held.0 / largest) as usize);
         if count == 1 {
-            return vec![Portion::of_blocks(parts.to_vec(), ALL_BUCKETS, self.facts)];
+            return vec![Portion::of_blocks(parts.to_vec(), ALL_BUCKETS, self.estimates)];
         }
         let mut weights = self.bucket_weights(&all);
         if calls > 0 {
@@ -66,7 +67,7 @@ impl Slicer<'_> {
             .iter()
             .map(|buckets| buckets[0]..buckets[buckets.len() - 1] + 1)
             .map(|buckets| {
-                Portion::of_blocks(in_buckets(parts, buckets.clone()), buckets, self.facts)
+                Portion::of_blocks(in_buckets(parts, buckets.clone()), buckets, self.estimates)
             })
             .filter(|portion| decides_build || !portion.blocks.is_empty())
             .collect();
@@ -83,7 +84,7 @@ impl Slicer<'_> {
     fn holders(&self, parts: &[Blocks]) -> u64 {
         let exchanges: BTreeSet<_> = parts.iter().map(|part| part.exchange).collect();
         let holders = exchanges.into_iter().flat_map(|id| {
-            self.facts.exchange(id).outputs.iter().map(move |output| (id, output.holder))
+            self.estimates.exchange(id).outputs.iter().map(move |output| (id, output.holder))
         });
         holders.collect::<BTreeSet<_>>().len() as u64
     }
@@ -93,8 +94,8 @@ impl Slicer<'_> {
         let mut weights = vec![0.0; usize::from(BUCKETS)];
         for part in parts {
             let (buckets, part) = (selected_buckets(&part.selection), std::slice::from_ref(part));
-            let mut ordinary = weight(self.facts.parts_size(part));
-            for (bucket, size) in self.facts.hot_buckets(part) {
+            let mut ordinary = weight(self.estimates.parts_size(part));
+            for (bucket, size) in self.estimates.hot_buckets(part) {
                 weights[usize::from(bucket)] += weight(size);
                 ordinary -= weight(size);
             }
@@ -107,12 +108,13 @@ impl Slicer<'_> {
     /// Every slice of a hot bucket builds that bucket's table again, which bounds their number.
     pub(super) fn within_buckets(&self, parts: &[Blocks]) -> Vec<Portion> {
         let builds = self.partitioned_builds();
-        let may_multiply = self.facts.hot_buckets(&builds);
+        let may_multiply = self.estimates.hot_buckets(&builds);
         let hot: BTreeSet<u16> =
             parts.iter().flat_map(|part| selected_buckets(&part.selection)).collect();
         let sizes = hot.into_iter().map(|bucket| {
-            let rows =
-                |parts| self.facts.parts_size(&in_buckets(parts, bucket..bucket + 1)).rows.0 as f64;
+            let rows = |parts| {
+                self.estimates.parts_size(&in_buckets(parts, bucket..bucket + 1)).rows.0 as f64
+            };
             let built = rows(&builds);
             (bucket, built, rows(parts) * self.pipeline.work.max(built.min(1e6)))
         });
@@ -127,8 +129,10 @@ impl Slicer<'_> {
             let probe = in_buckets(parts, bucket..bucket + 1);
             let affordable = match may_multiply.contains_key(&bucket) {
                 true => usize::MAX,
-                false => (self.facts.parts_size(&probe).rows.0 as f64 / built / PROBED_FOR_A_BUILT)
-                    .max(FEW_REBUILDS) as usize,
+                false => {
+                    (self.estimates.parts_size(&probe).rows.0 as f64 / built / PROBED_FOR_A_BUILT)
+                        .max(FEW_REBUILDS) as usize
+                }
             };
             let ways = worthwhile.min(affordable).min(share_of(most));
             let ways = ways.max(share_of(self.at_least)).max(2);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use pivotwell_protocol::{Aggregate, AggregateCall, Blocks, ExchangeId, Piece, most_peers};
 
 use super::*;
-use crate::facts::selected_buckets;
+use crate::estimates::selected_buckets;
 
 const WORKERS: u32 = 1000;
 const LARGE: u64 = 60_000_000_000;

@@ -6,18 +6,18 @@
 
 use pivotwell_protocol::{ColumnId, JoinKind, Operator, Side, Value};
 
-use crate::facts::Facts;
+use crate::estimates::Estimates;
 use crate::legality;
 use crate::plan::{Columns, Join, Plan};
 
 type Computed = Vec<(ColumnId, Value)>;
 
 /// `join`, with whatever could be lifted out of its sides computed on top of it.
-pub fn cleared(mut join: Join, facts: &Facts) -> Plan {
+pub fn cleared(mut join: Join, estimates: &Estimates) -> Plan {
     let (shown, mut lifted) = (join.columns(), Vec::new());
     for side in [Side::Probe, Side::Build] {
-        let read = facts.needed_of(&join, side, &Columns::new());
-        let peeled = keeps_rows(join.kind, side).then(|| peel(join.side(side), &read, facts));
+        let read = estimates.needed_of(&join, side, &Columns::new());
+        let peeled = keeps_rows(join.kind, side).then(|| peel(join.side(side), &read, estimates));
         if let Some((plan, layers)) = peeled.flatten().filter(|it| !it.1.is_empty()) {
             *join.side_mut(side) = plan;
             lifted.extend(layers);
@@ -38,18 +38,18 @@ fn keeps_rows(kind: JoinKind, side: Side) -> bool {
 
 /// Takes the projections off the top of a tree of joins. Returns what is left, which has the
 /// `wanted` columns, and the others to compute later, a layer for each projection, the lowest first.
-fn peel(plan: &Plan, wanted: &Columns, facts: &Facts) -> Option<(Plan, Vec<Computed>)> {
+fn peel(plan: &Plan, wanted: &Columns, estimates: &Estimates) -> Option<(Plan, Vec<Computed>)> {
     let apply = match plan {
         Plan::Join(join) => {
-            return legality::may_move(join, facts).then(|| (plan.clone(), Vec::new()));
+            return legality::may_move(join, estimates).then(|| (plan.clone(), Vec::new()));
         }
         Plan::Apply(apply) => apply,
         _ => return None,
     };
     match &apply.operator {
-        Operator::Filter(expr) if !facts.expr(*expr).volatile => {
+        Operator::Filter(expr) if !estimates.expr(*expr).volatile => {
             let (below, layers) =
-                peel(&apply.input, &facts.needed_by(&apply.operator, wanted), facts)?;
+                peel(&apply.input, &estimates.needed_by(&apply.operator, wanted), estimates)?;
             Some((below.apply(apply.operator.clone()), layers))
         }
         Operator::Project(columns) => {
@@ -58,7 +58,7 @@ fn peel(plan: &Plan, wanted: &Columns, facts: &Facts) -> Option<(Plan, Vec<Compu
             let (sunk, lifted): (Computed, Computed) =
                 computed.partition(|it| wanted.contains(&it.0));
             let expr = |value: &Value| {
-                if let Value::Expr(expr) = value { Some(facts.expr(*expr)) } else { None }
+                if let Value::Expr(expr) = value { Some(estimates.expr(*expr)) } else { None }
             };
             // Lifted, an expression sees fewer rows than it did. Sunk, it sees more.
             let is_stuck = columns.iter().filter_map(|it| expr(&it.1)).any(|it| it.volatile)
@@ -70,7 +70,7 @@ fn peel(plan: &Plan, wanted: &Columns, facts: &Facts) -> Option<(Plan, Vec<Compu
             let wanted =
                 wanted.iter().copied().chain(sunk.iter().flat_map(|it| read(&it.1))).collect();
             let (mut below, mut layers) =
-                peel(&apply.input, &wanted, facts).filter(|_| !is_stuck)?;
+                peel(&apply.input, &wanted, estimates).filter(|_| !is_stuck)?;
             for computed in sunk {
                 sink(&mut below, computed, &read(&computed.1).into_iter().collect())?;
             }

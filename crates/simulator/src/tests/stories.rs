@@ -43,7 +43,7 @@ impl Story {
     }
 
     /// With the holder of the small table.
-    fn in_mid_probe_of(lasting: bool) -> (Self, WorkerId) {
+    fn in_mid_probe_of(recoverable: bool) -> (Self, WorkerId) {
         let mut random = Random::seed_from_u64(0);
         let mut builder = Builder::new(100_000, &mut random);
         let probe = builder.scan(vec![vec![Some(1); 2]; 100], 1.0, 1);
@@ -53,7 +53,7 @@ impl Story {
         let joined = builder.join(JoinType::Left, probe, build, keys, Vec::new());
         let case =
             builder.finish(joined, Settings { divergence_threshold: 1e12, ..Settings::default() });
-        let mut story = Self::begin(case.query, case.settings, lasting);
+        let mut story = Self::begin(case.query, case.settings, recoverable);
         let mut holder = WORKERS[0];
         while story.running[0].1.fragment.sink.layout != Layout::Result {
             let (worker, task) = story.running.remove(0);
@@ -84,7 +84,7 @@ impl Story {
         Self::begin(case.query, case.settings, false)
     }
 
-    fn begin(query: Query, settings: Settings, lasting: bool) -> Self {
+    fn begin(query: Query, settings: Settings, recoverable: bool) -> Self {
         let capacity =
             Capacity { workers: 3, slots: 3, worker_memory: Bytes::mib(4096), queries: 0 };
         let planner = Box::new(Planner::new(query, settings, capacity));
@@ -108,7 +108,7 @@ impl Story {
             user: String::new(),
             planner,
             program: Default::default(),
-            lasting,
+            recoverable,
         });
         story
     }
@@ -257,8 +257,8 @@ fn what_a_slow_holder_has_is_computed_again_by_another() {
     let (probing, readers) =
         (story.running[0].1.stage, WORKERS.into_iter().filter(|&it| it != holder));
     for worker in readers {
-        let laggards = vec![(QUERY, holder.to_string())];
-        let report = Report::Heartbeat(Heartbeat { laggards, ..Heartbeat::default() });
+        let slow_sources = vec![(QUERY, holder.to_string())];
+        let report = Report::Heartbeat(Heartbeat { slow_sources, ..Heartbeat::default() });
         story.step(Event::Reported { worker, report });
     }
     for (worker, task) in std::mem::take(&mut story.running) {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use pivotwell_planner::Planner;
-use pivotwell_protocol::{AttemptId, Error, QueryId, Result, Rows, Save, Tenure, Totals};
+use pivotwell_protocol::{AttemptId, Error, QueryId, Result, Rows, Save, Term, Totals};
 use pivotwell_scheduler::{Event, Limits, Replayed, Scheduler};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -24,7 +24,7 @@ pub struct Coordinator {
     pub scheduler: Scheduler,
     pub alive: bool,
     /// The epoch in which it runs each of its queries.
-    pub tenures: BTreeMap<QueryId, u32>,
+    pub terms: BTreeMap<QueryId, u32>,
     /// How many of each query's pivots it has asked to have saved, and has no answer for.
     pub unsaved_pivots: BTreeMap<QueryId, usize>,
     pub collected: BTreeMap<(QueryId, AttemptId), Vec<Row>>,
@@ -71,12 +71,12 @@ impl Account {
 
 impl World {
     pub(super) fn start_coordinator(&mut self) {
-        let (tenures, unsaved_pivots, collected, backlog, writes_at) = Default::default();
+        let (terms, unsaved_pivots, collected, backlog, writes_at) = Default::default();
         let scheduler = Scheduler::new(Limits { running: 2, ..Limits::default() });
         self.coordinators.push(Coordinator {
             scheduler,
             alive: true,
-            tenures,
+            terms,
             unsaved_pivots,
             collected,
             backlog,
@@ -88,22 +88,22 @@ impl World {
     }
 
     /// Writes reach the catalog in their order, once it can be reached.
-    pub(super) fn write(&mut self, at: usize, tenure: Tenure, write: Write) {
+    pub(super) fn write(&mut self, at: usize, term: Term, write: Write) {
         let soon = self.now + Duration::from_micros(self.fate.random_range(50..3000));
         let time = soon.max(self.coordinators[at].writes_at).max(self.catalog_back_at);
         self.coordinators[at].writes_at = time;
-        self.at(time, Happening::Write { by: at, tenure, write });
+        self.at(time, Happening::Write { by: at, term, write });
     }
 
     /// A write may land after its coordinator has crashed.
-    pub(super) fn commit(&mut self, by: usize, tenure: Tenure, write: Write) -> Verdict {
-        let query = tenure.query;
+    pub(super) fn commit(&mut self, by: usize, term: Term, write: Write) -> Verdict {
+        let query = term.query;
         let (account, witness) =
             (&mut self.accounts[query.index()], &mut self.witnesses[query.index()]);
-        if account.epoch != tenure.epoch || witness.ended {
+        if account.epoch != term.epoch || witness.ended {
             self.coverage.note("the catalog refused an earlier owner");
             let event = Event::Stopped { query, error: Error::taken_over() };
-            self.at(self.now, Happening::For { at: by, tenure, event, pivots: 0 });
+            self.at(self.now, Happening::For { at: by, term, event, pivots: 0 });
             return Ok(());
         }
         match write {
@@ -121,7 +121,7 @@ impl World {
                 }
                 pivots.iter().try_for_each(|it| witness.record(it, &mut self.coverage))?;
                 let (event, pivots) = (Event::Saved { query }, pivots.len());
-                self.at(self.now, Happening::For { at: by, tenure, event, pivots });
+                self.at(self.now, Happening::For { at: by, term, event, pivots });
                 Ok(())
             }
         }
@@ -131,22 +131,22 @@ impl World {
     pub(super) fn send_page(
         &mut self,
         at: usize,
-        tenure: Tenure,
+        term: Term,
         rows: Vec<Row>,
         through: Rows,
     ) -> Verdict {
-        let query = tenure.query;
+        let query = term.query;
         let (account, witness) =
             (&mut self.accounts[query.index()], &mut self.witnesses[query.index()]);
         if through > account.rows_saved {
             return Err("a page went out before its release was saved".into());
         }
-        if account.reading != Some((at, tenure.epoch)) {
+        if account.reading != Some((at, term.epoch)) {
             return Ok(());
         }
         let before = (through.0 / witness.case.weight) as usize - rows.len();
         let had = (witness.received + account.in_flight.len()).checked_sub(before);
-        let had = had.filter(|&had| had == 0 || tenure.epoch > 0 && had < rows.len());
+        let had = had.filter(|&had| had == 0 || term.epoch > 0 && had < rows.len());
         let had = had.ok_or("a page does not begin where the client is")?;
         if had > 0 {
             self.coverage.note("a page went on from its middle");
@@ -154,33 +154,33 @@ impl World {
         witness.note_page(through);
         account.in_flight.extend(rows.into_iter().skip(had));
         let all = account.in_flight.len();
-        let taken = if self.lasting { self.fate.random_range(0..=all) } else { all };
+        let taken = if self.recoverable { self.fate.random_range(0..=all) } else { all };
         witness.receive(account.in_flight.drain(..taken))?;
         let read = self.now + Duration::from_millis(self.random.random_range(0..200));
-        self.at(read, Happening::Read { at, tenure, through });
+        self.at(read, Happening::Read { at, term, through });
         Ok(())
     }
 
     /// The client takes the rows up to the end of a page, and confirms them.
-    pub(super) fn read(&mut self, at: usize, tenure: Tenure, through: Rows) -> Verdict {
-        let query = tenure.query;
+    pub(super) fn read(&mut self, at: usize, term: Term, through: Rows) -> Verdict {
+        let query = term.query;
         let (account, witness) =
             (&mut self.accounts[query.index()], &mut self.witnesses[query.index()]);
-        if account.reading != Some((at, tenure.epoch)) {
+        if account.reading != Some((at, term.epoch)) {
             return Ok(());
         }
         let lacking = ((through.0 / witness.case.weight) as usize).saturating_sub(witness.received);
         witness.receive(account.in_flight.drain(..lacking))?;
         let event = Event::Consumed { query, rows: through };
-        self.at(self.now, Happening::For { at, tenure, event, pivots: 0 });
+        self.at(self.now, Happening::For { at, term, event, pivots: 0 });
         Ok(())
     }
 
     /// The coordinator has let go of the query, which its client hears of.
-    pub(super) fn lose_tenure(&mut self, at: usize, tenure: Tenure) {
+    pub(super) fn lose_term(&mut self, at: usize, term: Term) {
         self.coverage.note("an earlier owner found that it had been taken over");
-        if self.accounts[tenure.query.index()].reading == Some((at, tenure.epoch)) {
-            self.move_client(tenure.query);
+        if self.accounts[term.query.index()].reading == Some((at, term.epoch)) {
+            self.move_client(term.query);
         }
     }
 
@@ -194,7 +194,7 @@ impl World {
         self.at(arrival, Happening::TakeOver { query, left, adopting: None });
     }
 
-    /// By the client, or else by a coordinator that finds the tenure `adopting` without its owner.
+    /// By the client, or else by a coordinator that finds the term `adopting` without its owner.
     pub(super) fn take_over(
         &mut self,
         query: QueryId,
@@ -215,15 +215,15 @@ impl World {
             return Ok(());
         };
         account.epoch += 1;
-        let tenure = Tenure { query, epoch: account.epoch };
+        let term = Term { query, epoch: account.epoch };
         let client =
             adopting.is_none().then(|| Rows(witness.received as u64 * witness.case.weight));
         if client.is_some() {
-            account.reading = Some((at, tenure.epoch));
+            account.reading = Some((at, term.epoch));
         }
         witness.taken_over = true;
         let (planner, user) = (Box::new(account.origin.clone()), account.user.clone());
-        let replayed = Replayed::new(tenure, planner, Default::default(), &account.journal, client);
+        let replayed = Replayed::new(term, planner, Default::default(), &account.journal, client);
         let replayed = Box::new(replayed.map_err(|error| format!("a replay failed: {error}"))?);
         self.coverage.note(match client {
             None => "a query was adopted without its client",
@@ -231,10 +231,10 @@ impl World {
             Some(_) => "a query was taken over after rows had streamed",
         });
         self.step(at, Event::Stopped { query, error: Error::taken_over() })?;
-        self.coordinators[at].tenures.insert(query, tenure.epoch);
+        self.coordinators[at].terms.insert(query, term.epoch);
         if let Some(rows) = client {
             let event = Event::Consumed { query, rows };
-            self.at(self.now, Happening::For { at, tenure, event, pivots: 0 });
+            self.at(self.now, Happening::For { at, term, event, pivots: 0 });
         }
         self.step(at, Event::TakenOver { user, query: replayed })
     }
@@ -255,8 +255,8 @@ impl World {
         use Trouble::*;
         let troubles = [Crash, Crash, Pause, CutOff, CutFromCatalog, CutFromClients, CatalogDown];
         let trouble = *troubles.choose(&mut self.fate).unwrap_or(&Crash);
-        let lasting = [500, 3_100, 4_000, 30_000].choose(&mut self.fate).unwrap_or(&0);
-        let until = self.now + Duration::from_millis(*lasting);
+        let recoverable = [500, 3_100, 4_000, 30_000].choose(&mut self.fate).unwrap_or(&0);
+        let until = self.now + Duration::from_millis(*recoverable);
         self.coverage.note(format!("trouble: {trouble:?}"));
         let coordinator = &mut self.coordinators[at];
         match trouble {

@@ -12,8 +12,7 @@ use network::Network;
 use node::Node;
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{
-    AttemptId, Bytes, ExchangeId, Failure, Order, PivotKind, QueryId, Report, Rows, Tenure,
-    WorkerId,
+    AttemptId, Bytes, ExchangeId, Failure, Order, PivotKind, QueryId, Report, Rows, Term, WorkerId,
 };
 use pivotwell_scheduler::{Action, Event};
 use rand::seq::IndexedRandom;
@@ -70,10 +69,10 @@ enum Happening {
         at: usize,
         event: Event,
     },
-    /// Lost if the tenure is over. It answers a save with this many pivots.
+    /// Lost if the term is over. It answers a save with this many pivots.
     For {
         at: usize,
-        tenure: Tenure,
+        term: Term,
         event: Event,
         pivots: usize,
     },
@@ -82,12 +81,12 @@ enum Happening {
     },
     Write {
         by: usize,
-        tenure: Tenure,
+        term: Term,
         write: Write,
     },
     Read {
         at: usize,
-        tenure: Tenure,
+        term: Term,
         through: Rows,
     },
     /// The clients of this coordinator give it up.
@@ -127,7 +126,7 @@ enum Happening {
     },
     Collect {
         at: usize,
-        tenure: Tenure,
+        term: Term,
         attempt: AttemptId,
         exchange: ExchangeId,
         holder: String,
@@ -147,7 +146,7 @@ pub struct World {
     accounts: Vec<Account>,
     /// The attempt that each page last came from.
     pages: BTreeMap<(QueryId, Rows), AttemptId>,
-    lasting: bool,
+    recoverable: bool,
     troubles_left: u32,
     nodes: Vec<Node>,
     network: Network,
@@ -177,7 +176,7 @@ impl World {
             catalog_back_at: Duration::ZERO,
             accounts: Vec::new(),
             pages: BTreeMap::new(),
-            lasting: troubles > 0,
+            recoverable: troubles > 0,
             troubles_left: troubles,
             nodes: (0..workers).map(|_| Node::new(slots)).collect(),
             network: Network::default(),
@@ -190,7 +189,7 @@ impl World {
             longest_task,
             coverage: Coverage::default(),
         };
-        (0..=usize::from(world.lasting)).for_each(|_| world.start_coordinator());
+        (0..=usize::from(world.recoverable)).for_each(|_| world.start_coordinator());
         (0..workers).for_each(|node| world.connect(node));
         let capacity = Capacity {
             workers: workers as u32,
@@ -202,13 +201,13 @@ impl World {
             let planner =
                 Box::new(Planner::new(case.query.clone(), case.settings.clone(), capacity));
             let arrival = Duration::from_millis(world.random.random_range(10..50));
-            let (user, program, lasting) =
-                (format!("user {}", query.0 % 2), Default::default(), world.lasting);
+            let (user, program, recoverable) =
+                (format!("user {}", query.0 % 2), Default::default(), world.recoverable);
             world.accounts.push(Account::new((*planner).clone(), user.clone()));
             world.witnesses.push(Witness::new(case, (*planner).clone()));
-            let event = Event::Submitted { query, user, planner, program, lasting };
+            let event = Event::Submitted { query, user, planner, program, recoverable };
             world.at(arrival, Happening::ToScheduler { at: 0, event });
-            world.coordinators[0].tenures.insert(query, 0);
+            world.coordinators[0].terms.insert(query, 0);
         }
         world
     }
@@ -256,10 +255,10 @@ impl World {
         }
         match happening {
             Happening::ToScheduler { at, event } => return self.step(at, event),
-            Happening::For { at, tenure, event, pivots } => {
+            Happening::For { at, term, event, pivots } => {
                 let coordinator = &mut self.coordinators[at];
-                if coordinator.tenures.get(&tenure.query) == Some(&tenure.epoch) {
-                    *coordinator.unsaved_pivots.entry(tenure.query).or_default() -= pivots;
+                if coordinator.terms.get(&term.query) == Some(&term.epoch) {
+                    *coordinator.unsaved_pivots.entry(term.query).or_default() -= pivots;
                     return self.step(at, event);
                 }
             }
@@ -267,8 +266,8 @@ impl World {
                 self.at(self.now + TICK, Happening::Tick { at });
                 return self.step(at, Event::Tick);
             }
-            Happening::Write { by, tenure, write } => return self.commit(by, tenure, write),
-            Happening::Read { at, tenure, through } => return self.read(at, tenure, through),
+            Happening::Write { by, term, write } => return self.commit(by, term, write),
+            Happening::Read { at, term, through } => return self.read(at, term, through),
             Happening::Desert { at } => self.desert(at),
             Happening::TakeOver { query, left, adopting } => {
                 return self.take_over(query, left, adopting);
@@ -284,8 +283,8 @@ impl World {
             Happening::Heartbeat { worker } => self.heartbeat(worker),
             Happening::Connect { node } => self.connect(node),
             Happening::DrainDeadline { worker } => self.stop_draining(worker),
-            Happening::Collect { at, tenure, attempt, exchange, holder } => {
-                self.collect(at, tenure, &holder, attempt, exchange)
+            Happening::Collect { at, term, attempt, exchange, holder } => {
+                self.collect(at, term, &holder, attempt, exchange)
             }
         }
         Ok(())
@@ -294,19 +293,19 @@ impl World {
     fn collect(
         &mut self,
         at: usize,
-        tenure: Tenure,
+        term: Term,
         holder: &str,
         attempt: AttemptId,
         exchange: ExchangeId,
     ) {
-        let query = tenure.query;
+        let query = term.query;
         let stored = self.fetch(None, holder, (query, attempt, exchange));
         let delay = if stored.is_ok() { self.soon() } else { self.now + node::READ_DEADLINE };
         let collected = &mut self.coordinators[at].collected;
         let outcome: Result<(), Failure> =
             stored.map(|stored| drop(collected.insert((query, attempt), stored.rows.clone())));
         let event = Event::Collected { query, attempt, outcome };
-        self.at(delay, Happening::For { at, tenure, event, pivots: 0 });
+        self.at(delay, Happening::For { at, term, event, pivots: 0 });
     }
 
     fn step(&mut self, at: usize, event: Event) -> Verdict {
@@ -349,7 +348,7 @@ impl World {
 
     fn carry_out(&mut self, at: usize, action: Action) -> Verdict {
         let coordinator = &mut self.coordinators[at];
-        let tenure = |query| Tenure { query, epoch: coordinator.tenures[&query] };
+        let term = |query| Term { query, epoch: coordinator.terms[&query] };
         match action {
             Action::Send { worker, order } => {
                 if let Order::Run(task) = &order {
@@ -359,7 +358,7 @@ impl World {
                     if coordinator.unsaved_pivots.get(&task.query).is_some_and(|&count| count > 0) {
                         return Err("a task was sent before a pivot was logged".into());
                     }
-                    let epoch = coordinator.tenures.get(&task.query).copied().unwrap_or_default();
+                    let epoch = coordinator.terms.get(&task.query).copied().unwrap_or_default();
                     self.witnesses[task.query.index()].dispatch(task, epoch)?;
                     self.perhaps_strike(0.03);
                     self.perhaps_trouble(at, 0.02);
@@ -371,28 +370,28 @@ impl World {
             Action::Retract { .. } => return Err("rows were taken back from a client".into()),
             Action::Locate { .. } => return Err("a file was sought that no task had missed".into()),
             Action::Save { query, save } => {
-                let (tenure, pivots) = (tenure(query), save.pivots.len());
+                let (term, pivots) = (term(query), save.pivots.len());
                 *coordinator.unsaved_pivots.entry(query).or_default() += pivots;
                 (0..pivots).for_each(|_| self.perhaps_strike(0.15));
                 self.perhaps_trouble(at, if pivots > 0 { 0.15 } else { 0.02 });
                 if self.coordinators[at].alive || self.fate.random_bool(0.5) {
-                    self.write(at, tenure, Write::Save(save));
+                    self.write(at, term, Write::Save(save));
                 }
             }
             Action::Collect { query, attempt, exchange, holder, .. } => {
-                let (tenure, time) = (tenure(query), self.soon());
-                self.at(time, Happening::Collect { at, tenure, attempt, exchange, holder });
+                let (term, time) = (term(query), self.soon());
+                self.at(time, Happening::Collect { at, term, attempt, exchange, holder });
                 self.perhaps_strike(0.05);
             }
             Action::Release { query, attempt, rows_streamed } => {
-                let tenure = tenure(query);
+                let term = term(query);
                 let rows = coordinator.collected.remove(&(query, attempt));
                 let rows = rows.ok_or("a slice was released before it was held, or twice")?;
                 let sent = self.pages.insert((query, rows_streamed), attempt);
                 if sent.is_some_and(|earlier| earlier != attempt) {
                     self.coverage.note("a page was computed again");
                 }
-                self.send_page(at, tenure, rows, rows_streamed)?;
+                self.send_page(at, term, rows, rows_streamed)?;
                 self.perhaps_trouble(at, 0.1);
             }
             Action::Discard { query, attempt } => {
@@ -400,12 +399,12 @@ impl World {
                 self.coverage.note("a result slice was fetched, and then lost its right to commit");
             }
             Action::End { query, outcome, totals, .. } => {
-                let tenure = tenure(query);
-                coordinator.tenures.remove(&query);
+                let term = term(query);
+                coordinator.terms.remove(&query);
                 coordinator.unsaved_pivots.remove(&query);
                 match &outcome {
-                    Err(error) if error.is_taken_over() => self.lose_tenure(at, tenure),
-                    _ => self.write(at, tenure, Write::End(outcome, totals)),
+                    Err(error) if error.is_taken_over() => self.lose_term(at, term),
+                    _ => self.write(at, term, Write::End(outcome, totals)),
                 }
             }
         }

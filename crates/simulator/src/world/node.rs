@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pivotwell_protocol::{
     AttemptId, Blocks, Bytes, Error, ExchangeId, Failure, Finished, Heartbeat, Hello, LinkHealth,
-    Manifest, Order, QueryId, Report, Task, Tenure, Wear, WorkerId,
+    Manifest, Order, QueryId, Report, Task, Term, Wear, WorkerId,
 };
 use pivotwell_scheduler::Event;
 use rand::{RngExt, SeedableRng};
@@ -32,8 +32,8 @@ pub struct Node {
     slots: u32,
     up: bool,
     streams: BTreeMap<WorkerId, Stream>,
-    /// The latest tenure of each query that it has heard of, and the stream that it is open on.
-    tenures: BTreeMap<QueryId, (Tenure, WorkerId)>,
+    /// The latest term of each query that it has heard of, and the stream that it is open on.
+    terms: BTreeMap<QueryId, (Term, WorkerId)>,
     manifests: BTreeMap<(QueryId, ExchangeId), Arc<Manifest>>,
     outputs: BTreeMap<OutputKey, Rc<Stored>>,
     running: BTreeMap<(QueryId, AttemptId), (WorkerId, Outcome)>,
@@ -44,7 +44,7 @@ pub struct Node {
     /// The peers whose links it reports on, until they have healed.
     doubted: BTreeSet<usize>,
     /// The slow holders that attempts wait for.
-    laggards: BTreeSet<(QueryId, AttemptId, usize)>,
+    slow_sources: BTreeSet<(QueryId, AttemptId, usize)>,
     slow_until: Duration,
     full_until: Duration,
     wear: Wear,
@@ -73,7 +73,7 @@ impl Node {
     }
 
     fn is_open(&self, query: QueryId, on: WorkerId) -> bool {
-        self.tenures.get(&query).is_some_and(|tenure| tenure.1 == on)
+        self.terms.get(&query).is_some_and(|term| term.1 == on)
     }
 
     pub fn answers(&self, now: Duration) -> bool {
@@ -125,7 +125,7 @@ impl World {
             true => "a draining worker was let go",
             false => "a silent worker was given up",
         });
-        if state.streams.is_empty() && (state.draining.is_some() || !self.lasting) {
+        if state.streams.is_empty() && (state.draining.is_some() || !self.recoverable) {
             state.up = false;
             self.at(time, Happening::Connect { node });
         } else {
@@ -152,7 +152,7 @@ impl World {
         if self.nodes[node].up && self.nodes[node].draining == Some(worker) {
             self.coverage.note("a drain ran out of time");
             let fault = Fault::Crash { noticed: true };
-            self.strike(node, Strike { fault, lasting: Duration::ZERO });
+            self.strike(node, Strike { fault, recoverable: Duration::ZERO });
         }
     }
 
@@ -198,13 +198,13 @@ impl World {
             self.nodes[node].doubted.retain(|&peer| !healed(peer));
         }
         let links = links.iter().map(|(to, health)| (to.to_string(), *health)).collect();
-        let Node { laggards, running: attempts, .. } = &mut self.nodes[node];
-        laggards.retain(|it| attempts.contains_key(&(it.0, it.1)));
-        let laggards: Vec<_> = laggards.iter().map(|it| (it.0, it.2.to_string())).collect();
-        if !laggards.is_empty() {
+        let Node { slow_sources, running: attempts, .. } = &mut self.nodes[node];
+        slow_sources.retain(|it| attempts.contains_key(&(it.0, it.1)));
+        let slow_sources: Vec<_> = slow_sources.iter().map(|it| (it.0, it.2.to_string())).collect();
+        if !slow_sources.is_empty() {
             self.coverage.note("a reader waited for a slow holder");
         }
-        let beat = Heartbeat { running, links, laggards, wear, pinned, ..Heartbeat::default() };
+        let beat = Heartbeat { running, links, slow_sources, wear, pinned, ..Heartbeat::default() };
         let arrival = self.report(worker, Report::Heartbeat(beat)).unwrap_or_default();
         self.at(arrival.max(self.now + HEARTBEAT), Happening::Heartbeat { worker });
     }
@@ -214,7 +214,7 @@ impl World {
         let stops = self.random.random_bool(0.7);
         let state = &mut self.nodes[node];
         match order {
-            Order::Open { tenure, .. } => self.open(node, worker, tenure),
+            Order::Open { term, .. } => self.open(node, worker, term),
             Order::Seal { query, manifest } if state.is_open(query, worker) => {
                 if manifest.only.is_some() {
                     self.coverage.note("a manifest came as an excerpt");
@@ -252,7 +252,7 @@ impl World {
             Order::Restart => {
                 self.coverage.note("a worn worker was told to restart");
                 self.witnesses.iter_mut().for_each(|witness| witness.worker_restarted = true);
-                self.strike(node, Strike { fault: Fault::Drain, lasting: LONGEST_RESTART });
+                self.strike(node, Strike { fault: Fault::Drain, recoverable: LONGEST_RESTART });
             }
             Order::Detours(workers) => {
                 state.detours = workers.iter().filter_map(|it| it.parse().ok()).collect();
@@ -263,27 +263,26 @@ impl World {
         }
     }
 
-    fn open(&mut self, node: usize, worker: WorkerId, tenure: Tenure) {
-        let (query, state) = (tenure.query, &mut self.nodes[node]);
-        if let Some(&(later, _)) = state.tenures.get(&query).filter(|it| it.0.epoch > tenure.epoch)
-        {
+    fn open(&mut self, node: usize, worker: WorkerId, term: Term) {
+        let (query, state) = (term.query, &mut self.nodes[node]);
+        if let Some(&(later, _)) = state.terms.get(&query).filter(|it| it.0.epoch > term.epoch) {
             self.coverage.note("a worker refused an earlier owner");
             self.report(worker, Report::Taken(later));
             return;
         }
-        let displaced = state.tenures.insert(query, (tenure, worker));
-        if tenure.epoch == 0 {
+        let displaced = state.terms.insert(query, (term, worker));
+        if term.epoch == 0 {
             return;
         }
         state.stop_attempts(query);
         state.manifests.retain(|key, _| key.0 != query);
         let held =
-            state.outputs.keys().filter(|key| key.0 == query && key.1 < tenure.first_attempt());
+            state.outputs.keys().filter(|key| key.0 == query && key.1 < term.first_attempt());
         let attempts: Vec<_> = held.map(|key| key.1).collect();
         if let Some((_, earlier)) = displaced {
-            self.report(earlier, Report::Taken(tenure));
+            self.report(earlier, Report::Taken(term));
         }
-        self.report(worker, Report::Holding { tenure, attempts });
+        self.report(worker, Report::Holding { term, attempts });
     }
 
     fn start(&mut self, node: usize, worker: WorkerId, task: &Task) {
@@ -321,7 +320,7 @@ impl World {
         for holder in whole {
             if self.now < self.nodes[holder].slow_until {
                 took += TIME_OF_A_SLOW_REPLY;
-                self.nodes[node].laggards.insert((task.query, task.attempt, holder));
+                self.nodes[node].slow_sources.insert((task.query, task.attempt, holder));
             }
         }
         if !broken.is_subset(&self.nodes[node].doubted) {
@@ -407,7 +406,7 @@ impl World {
         // With the only worker go all copies, as they would with two.
         let strikes = if self.nodes.len() == 1 { 2 } else { 1 };
         self.witnesses.iter_mut().for_each(|witness| witness.strikes += strikes);
-        self.strike(node, Strike { fault: Fault::Crash { noticed: true }, lasting: HEARTBEAT });
+        self.strike(node, Strike { fault: Fault::Crash { noticed: true }, recoverable: HEARTBEAT });
     }
 
     fn fetch_blocks(
@@ -446,8 +445,8 @@ impl World {
         })
     }
 
-    pub(super) fn strike(&mut self, node: usize, Strike { fault, lasting }: Strike) {
-        let (until, state) = (self.now + lasting, &mut self.nodes[node]);
+    pub(super) fn strike(&mut self, node: usize, Strike { fault, recoverable }: Strike) {
+        let (until, state) = (self.now + recoverable, &mut self.nodes[node]);
         let Some(&worker) = state.streams.keys().next() else { return };
         match fault {
             Fault::Crash { noticed } => {

@@ -10,7 +10,7 @@ use pivotwell_planner::query::Relation;
 use pivotwell_protocol::Value;
 
 use super::{Lowering, Node, project};
-use crate::program;
+use pivotwell_executor::program;
 
 impl Lowering {
     /// `view` has the rows that its reader may see.

@@ -11,12 +11,14 @@ use datafusion::sql::unparser::Unparser;
 use datafusion::sql::unparser::dialect::CustomDialect;
 use itertools::Itertools;
 use pivotwell_dialect::barrier::is_leakproof;
+use pivotwell_executor::effects::checked_operation;
 use pivotwell_planner::query;
 use pivotwell_protocol::{ColumnId, ExprId, TableId, TableSample, Value, ZoneKey};
 
-use super::{effects, spans};
-use crate::program::{self, Program};
-use crate::selectivity::{Estimator, Profile, checked_operation};
+use super::spans;
+use crate::selectivity::{Estimator, Profile};
+use pivotwell_executor::effects;
+use pivotwell_executor::program::{self, Program};
 
 /// Names and texts are for people, and a name may be quoted in many texts.
 const NAME_CHARS: usize = 60;

@@ -15,17 +15,17 @@ use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, TableScan, Values};
 use itertools::Itertools;
-use pivotwell_operators::batch::batch_of;
-use pivotwell_operators::scan::Rules;
-use pivotwell_operators::zones;
+use pivotwell_formats::scan::Rules;
 use pivotwell_planner::query::{self, ListedFile, Relation};
 use pivotwell_protocol::{Bytes, Rows, TableId};
+use pivotwell_runtime::batch::batch_of;
+use pivotwell_runtime::zones;
 
 use super::snapshot::Snapshot;
 use super::{Lowering, Node, address, resolve};
-use crate::program::{self, Table};
 use crate::selectivity::Profile;
 use crate::tables::{PinnedTable, Pruned, Selection, rows_in};
+use pivotwell_executor::program::{self, Table};
 
 const ROWS_FOR_WIDTHS: u64 = 64;
 

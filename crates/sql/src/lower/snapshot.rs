@@ -15,13 +15,13 @@ use datafusion::logical_expr::{LogicalPlan, TableScan};
 use datafusion::physical_plan::execute_stream;
 use futures::TryStreamExt;
 use pivotwell_dialect::raise;
-use pivotwell_operators::batch::batch_of;
 use pivotwell_protocol::{Bytes, Error, SqlState};
+use pivotwell_runtime::batch::batch_of;
 
 use super::address;
-use crate::generator::Generated;
-use crate::program::Table;
 use crate::tables::PinnedTable;
+use pivotwell_executor::generator::Generated;
+use pivotwell_executor::program::Table;
 
 /// Every worker of the query holds a copy.
 const SNAPSHOT_LIMIT: Bytes = Bytes::mib(32);

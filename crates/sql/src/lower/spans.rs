@@ -3,10 +3,10 @@
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
-use pivotwell_operators::zones::ordinal;
 use pivotwell_protocol::{ColumnId, Span};
+use pivotwell_runtime::zones::ordinal;
 
-use crate::program::Program;
+use pivotwell_executor::program::Program;
 
 use super::definitions::as_column;
 

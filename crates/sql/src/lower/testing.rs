@@ -14,8 +14,8 @@ use pivotwell_planner::query::{JoinType, Relation};
 use pivotwell_protocol::{Bytes, ColumnId, ExprId, Result, Rows, Value};
 
 use super::{Lowered, lower};
-use crate::program::Program;
 use crate::tables::PinnedTable;
+use pivotwell_executor::program::Program;
 
 const SAMPLE_ROWS: i32 = 1000;
 

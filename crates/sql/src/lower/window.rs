@@ -9,7 +9,7 @@ use pivotwell_planner::query::Relation;
 use pivotwell_protocol::{ColumnId, Value, Window};
 
 use super::{Lowering, Node};
-use crate::program;
+use pivotwell_executor::program;
 
 /// The keys that have been computed for the calls so far, so that equal keys are one column.
 #[derive(Default)]
@@ -53,7 +53,7 @@ impl Lowering {
                 Some((window, _)) => window.calls.push((output, call)),
                 None => {
                     let calls = vec![(output, call)];
-                    windows.push((Window { partition, calls, shortlist: None }, order))
+                    windows.push((Window { partition, calls, top_n: None }, order))
                 }
             }
         }

@@ -7,11 +7,12 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{BinaryExpr, Case, Cast, Expr, Operator, TryCast};
 use pivotwell_catalog::Statistics;
 use pivotwell_dialect::Attempt;
+pub(super) use pivotwell_executor::effects::checked_operation;
 use pivotwell_planner::query::Column;
 use pivotwell_protocol::ColumnId;
 
 use super::{Estimator, SampleId};
-use crate::program;
+use pivotwell_executor::program;
 
 const DAY_SECONDS: f64 = 86_400.0;
 const YEAR_DAYS: f64 = 365.2425;
@@ -216,13 +217,6 @@ impl Estimator {
             _ => mapped,
         }
     }
-}
-
-/// The operands and the operator of a call that stands for arithmetic.
-pub(crate) fn checked_operation(expr: &Expr) -> Option<(&Expr, Operator, &Expr)> {
-    let Expr::ScalarFunction(call) = expr else { return None };
-    let [left, right, ..] = &call.args[..] else { return None };
-    Some((left, pivotwell_dialect::operator_of(&call.func)?, right))
 }
 
 fn literal(value: &ScalarValue) -> Profile {

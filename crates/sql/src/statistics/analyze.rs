@@ -160,7 +160,7 @@ fn shuffle(
 /// A query has some columns in other types than their table.
 fn as_in_table(values: &ArrayRef, data_type: &DataType) -> Result<ArrayRef, DataFusionError> {
     match holds_plain_numeric(values.data_type()) {
-        true => crate::tables::cast(values, data_type),
+        true => pivotwell_executor::cast::cast(values, data_type),
         false => Ok(cast(values, data_type)?),
     }
 }

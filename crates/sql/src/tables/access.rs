@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use object_store::ObjectStoreExt;
-use pivotwell_operators::storage::own_files::{self, destination};
-use pivotwell_operators::storage::{
+use pivotwell_formats::storage::own_files::{self, destination};
+use pivotwell_formats::storage::{
     self, Buckets, Folders, Object, Ranges, Storage, Tails, is_in_bucket,
 };
 use pivotwell_protocol::{Bytes, Error, File, Result, SqlState};

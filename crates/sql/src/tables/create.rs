@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast::{ColumnDef, ColumnOption};
 use itertools::Itertools;
 use pivotwell_catalog::{Rounding, Statistics, TableDefinition};
 use pivotwell_dialect::{PROVISIONAL_NUMERIC, STATED_SCALE, folded, padded, plan};
-use pivotwell_operators::scan::Rules;
+use pivotwell_formats::scan::Rules;
 use pivotwell_protocol::{Bytes, Error, File, Format, Result, Rows, SqlState};
 
 use super::ddl::table_name;

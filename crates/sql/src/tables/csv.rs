@@ -13,12 +13,12 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use pivotwell_catalog::{Statistics, TableDefinition};
-use pivotwell_operators::batch::is_json;
-use pivotwell_operators::csv::{Candidates, Records, for_each_field, names_in, places_in};
-use pivotwell_operators::numerics::is_plain_numeric;
-use pivotwell_operators::storage::to_error;
+use pivotwell_formats::csv::{Candidates, Records, for_each_field, names_in, places_in};
+use pivotwell_formats::storage::to_error;
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{Bytes, Csv, Error, File, Format, Result, Rows, SqlState, TextPart};
+use pivotwell_runtime::batch::is_json;
+use pivotwell_runtime::numerics::is_plain_numeric;
 use tokio_util::sync::CancellationToken;
 
 use super::access::Places;

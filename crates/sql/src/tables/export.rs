@@ -22,8 +22,8 @@ use object_store::list::PaginatedListOptions;
 use object_store::{ObjectMeta, ObjectStoreExt};
 use pivotwell_catalog::{Catalog, Roll};
 use pivotwell_dialect::to_error;
-use pivotwell_operators::storage::{LocalDraft, Object, Upload, outcome_unknown};
-use pivotwell_operators::write::Draft;
+use pivotwell_formats::storage::{LocalDraft, Object, Upload, outcome_unknown};
+use pivotwell_formats::write::Draft;
 use pivotwell_protocol::{Error, File, QueryId, Result, SqlState, WrittenFile};
 
 use super::Tables;
@@ -107,7 +107,7 @@ impl Owner {
 
     fn fate(self, cluster: u32, roll: &Roll) -> Fate {
         let coordinator = roll.coordinators.iter().find(|it| it.id == self.coordinator);
-        let is_unfinished = roll.queries.iter().any(|it| it.tenure.query.0 == self.query);
+        let is_unfinished = roll.queries.iter().any(|it| it.term.query.0 == self.query);
         match coordinator {
             _ if self.cluster != cluster => Fate::Running,
             Some(it) if it.gone => Fate::Gone,

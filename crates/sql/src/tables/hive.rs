@@ -16,7 +16,7 @@ use itertools::Itertools;
 use percent_encoding::percent_decode_str;
 use pivotwell_protocol::File;
 
-use crate::program::bind;
+use pivotwell_executor::program::bind;
 
 const NULL_FOLDER: &str = "__HIVE_DEFAULT_PARTITION__";
 

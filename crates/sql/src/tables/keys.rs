@@ -13,7 +13,7 @@ use object_store::list::{PaginatedListOptions, PaginatedListResult};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt};
 use parking_lot::Mutex;
-use pivotwell_operators::storage::Object;
+use pivotwell_formats::storage::Object;
 use pivotwell_protocol::{Bytes, File, Result, SqlState};
 use tokio::sync::Semaphore;
 

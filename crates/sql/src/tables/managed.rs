@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use futures::future::try_join_all;
-use pivotwell_operators::storage::Object;
+use pivotwell_formats::storage::Object;
 use pivotwell_protocol::{Error, Result, SqlState};
 use regex::Regex;
 

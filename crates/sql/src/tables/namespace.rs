@@ -14,7 +14,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use parking_lot::RwLock;
 use pivotwell_catalog::{Catalog, Table};
 use pivotwell_dialect::{CATALOG, SCHEMA};
-use pivotwell_operators::scan::Rules;
+use pivotwell_formats::scan::Rules;
 
 use super::PinnedTable;
 

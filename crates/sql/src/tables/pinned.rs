@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::try_join_all;
 use pivotwell_catalog::{Statistics, Table};
-use pivotwell_operators::scan::{PARTITION, Rules};
+use pivotwell_formats::scan::{PARTITION, Rules};
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::Format;
 
@@ -18,7 +18,7 @@ use super::iceberg::Snapshot;
 use super::listing::{self, Columns, Lister, Selection};
 use super::remote::RemoteFiles;
 use super::schema::DECLARED;
-use crate::program;
+use pivotwell_executor::program;
 
 /// It is lowered to a scan on the workers, and never executed by DataFusion. Nor is DataFusion told
 /// its statistics, so they cannot become an answer.

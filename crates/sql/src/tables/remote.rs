@@ -49,7 +49,8 @@ use super::growth::can_grow;
 use super::listing::Columns;
 use super::{PinnedTable, Selection};
 use crate::lower::Lowered;
-use crate::{program, system};
+use crate::system;
+use pivotwell_executor::program;
 
 /// Sends a message to the other process, and waits for its next one.
 pub type Link<Out, In> = Arc<dyn Fn(Out) -> Result<In> + Send + Sync>;

@@ -7,7 +7,7 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 use pivotwell_catalog::TableDefinition;
-use pivotwell_operators::scan::Rules;
+use pivotwell_formats::scan::Rules;
 use pivotwell_protocol::{Error, File, Format, Result, SqlState};
 
 use super::hive::{self, Conditions, Constants};

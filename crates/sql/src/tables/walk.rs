@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use pivotwell_operators::storage::local_version;
+use pivotwell_formats::storage::local_version;
 use pivotwell_protocol::{Bytes, Error, File, Result, SqlState};
 use rayon::prelude::*;
 use tokio_util::sync::CancellationToken;

@@ -10,7 +10,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use pivotwell_operators::exchange::Frame;
+use pivotwell_exchange::Frame;
 
 use super::Wanted;
 use super::client::{Client, Hop, Trouble};

@@ -16,7 +16,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
-use pivotwell_operators::exchange::{Frame, Remote, Request};
+use pivotwell_exchange::{Frame, Remote, Request};
 use pivotwell_protocol::{Error, Failure, QueryId, SqlState};
 use tokio::runtime::Handle;
 use tonic::body::Body;
@@ -54,16 +54,16 @@ pub struct Client {
     /// The bytes that it has fetched for other nodes.
     pub(super) forwarded: Arc<AtomicU64>,
     /// The holders that readers have found to lag, with when they last said so.
-    laggards: Arc<Mutex<HashMap<(QueryId, String), Instant>>>,
+    slow_sources: Arc<Mutex<HashMap<(QueryId, String), Instant>>>,
 }
 
 impl Client {
     /// Connections and deadlines run on `sockets`, which should never be kept busy for long.
     pub fn new(sockets: Handle) -> Self {
-        let (connections, links, forwarded, laggards): (Arc<Connections>, _, _, _) =
+        let (connections, links, forwarded, slow_sources): (Arc<Connections>, _, _, _) =
             Default::default();
         sockets.spawn(close_idle(Arc::downgrade(&connections)));
-        Self { sockets, connections, most_connections: usize::MAX, links, forwarded, laggards }
+        Self { sockets, connections, most_connections: usize::MAX, links, forwarded, slow_sources }
     }
 
     /// Beyond this many, a new connection closes the one that has been idle for longest.
@@ -73,10 +73,10 @@ impl Client {
 
     /// The holders that readers are now waiting for, though bytes arrive from them. One that is silent
     /// has a broken link, or has stalled, and either may well be over soon.
-    pub fn laggards(&self) -> Vec<(QueryId, String)> {
-        let mut laggards = self.laggards.lock();
-        laggards.retain(|_, said_at| said_at.elapsed() < 3 * INTERVAL);
-        laggards.keys().filter(|(_, holder)| !self.is_doubted(holder)).cloned().collect()
+    pub fn slow_sources(&self) -> Vec<(QueryId, String)> {
+        let mut slow_sources = self.slow_sources.lock();
+        slow_sources.retain(|_, said_at| said_at.elapsed() < 3 * INTERVAL);
+        slow_sources.keys().filter(|(_, holder)| !self.is_doubted(holder)).cloned().collect()
     }
 
     pub fn forwarded_bytes(&self) -> u64 {
@@ -188,7 +188,7 @@ impl Remote for Client {
     }
 
     fn lags(&self, query: QueryId, holder: &str) {
-        self.laggards.lock().insert((query, holder.to_owned()), Instant::now());
+        self.slow_sources.lock().insert((query, holder.to_owned()), Instant::now());
     }
 
     fn expect(&self, mut holders: Vec<String>) {

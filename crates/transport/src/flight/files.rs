@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, future, stream};
-use pivotwell_operators::exchange::Frame;
+use pivotwell_exchange::Frame;
 use pivotwell_protocol::{Error, FileCall, FileReply, FileRequest, Holder, Result, SqlState};
 use tonic::Status;
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
-use pivotwell_operators::exchange::{Frame, OutputStore, STREAM_WINDOW_BYTES};
+use pivotwell_exchange::{Frame, OutputStore, STREAM_WINDOW_BYTES};
 use pivotwell_protocol::Bytes;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;

@@ -13,7 +13,7 @@ use arrow_flight::{
 };
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
-use pivotwell_operators::exchange::{Frame, OutputStore, Reply};
+use pivotwell_exchange::{Frame, OutputStore, Reply};
 use pivotwell_protocol::{Error, SqlState};
 use tokio::net::TcpListener;
 use tonic::service::Routes;

@@ -10,12 +10,12 @@ use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::execution::memory_pool::{MemoryPool, UnboundedMemoryPool};
 use futures::{StreamExt, TryStreamExt};
-use pivotwell_operators::exchange::{ExchangeReader, OutputStore};
-use pivotwell_operators::failure;
+use pivotwell_exchange::{ExchangeReader, OutputStore};
 use pivotwell_protocol::{
     ALL_BUCKETS, AttemptId, Blocks, Bytes, ColumnId, ExchangeId, Failure, Layout, Manifest,
     OutputLocation, QueryId, Rows, Selection, Sink,
 };
+use pivotwell_runtime::failure;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;

@@ -5,7 +5,7 @@ use datafusion::arrow::array::{Int64Array, RecordBatch};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use futures::future::join_all;
 use futures::{FutureExt, poll};
-use pivotwell_operators::exchange::OutputStore;
+use pivotwell_exchange::OutputStore;
 use pivotwell_protocol::{AttemptId, Bytes, ColumnId, ExchangeId, Layout, QueryId, Sink};
 use tempfile::TempDir;
 

@@ -12,7 +12,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use super::PG_CATALOG;
 use super::snapshot::{Assignment, NAMESPACES, Relation, Snapshot};
 use super::tables::{PROCEDURES, Procedure, types};
-use crate::postgres::postgres_type;
+use crate::pg_types::postgres_type;
 use crate::session::activity::SignalKind;
 use crate::session::variables::SERVER_VERSION;
 

@@ -20,7 +20,7 @@ use pivotwell_protocol::{Error, Result};
 
 use super::snapshot::{NAMESPACES, OWNER, Snapshot};
 use super::{activity, functions, view};
-use crate::postgres::{numeric_modifier, postgres_type, type_modifier, type_size};
+use crate::pg_types::{numeric_modifier, postgres_type, type_modifier, type_size};
 
 /// Those that are the same in every PostgreSQL.
 const CONSTANT: [&str; 5] = ["pg_am", "pg_get_keywords", "pg_language", "pg_tablespace", "pg_type"];

@@ -12,7 +12,7 @@ use datafusion::logical_expr::{
 };
 use futures::TryStreamExt;
 use pivotwell_dialect::computed_once;
-use pivotwell_sql::compile::run_locally;
+use pivotwell_executor::compile::run_locally;
 
 /// `plan`, with a table in the place of each marked query.
 pub(super) async fn with_marked_computed(

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use itertools::Itertools;
 use pivotwell_catalog::{Scope, Table, conflict, is_conflict, keys_conflict};
 use pivotwell_dialect::{SCHEMA, quote_identifier};
-use pivotwell_protocol::{Error, Result, SqlState, Tenure};
+use pivotwell_protocol::{Error, Result, SqlState, Term};
 
 use super::Kind;
 use super::remaking::Suspects;
@@ -60,8 +60,8 @@ impl Session {
             let is_done = matches!(outcome, Ok(Outcome::Done(_)));
             let commits = is_done && is_last && !self.in_transaction();
             if commits {
-                let tenure = write.as_ref().map(|it| it.record.owned.tenure);
-                outcome = self.try_to_commit(tenure).await.and(outcome);
+                let term = write.as_ref().map(|it| it.record.owned.term);
+                outcome = self.try_to_commit(term).await.and(outcome);
             } else if is_done && statement.command.is_undone_by_rollback() {
                 // A request to cancel may have come while it could not be interrupted.
                 outcome = self.interrupt.guard(std::future::ready(outcome)).await;
@@ -105,10 +105,10 @@ impl Session {
         outcome
     }
 
-    /// Ends the transaction only if it commits. `tenure` is that of a query that ends with it.
-    async fn try_to_commit(&mut self, tenure: Option<Tenure>) -> Result<()> {
+    /// Ends the transaction only if it commits. `term` is that of a query that ends with it.
+    async fn try_to_commit(&mut self, term: Option<Term>) -> Result<()> {
         let has_changes = self.tables().catalog().has_changes();
-        let outcome = if has_changes { self.commit_with_all_files(tenure).await } else { Ok(()) };
+        let outcome = if has_changes { self.commit_with_all_files(term).await } else { Ok(()) };
         let state = outcome.as_ref().err().map(|error| error.state);
         self.commit_is_in_doubt = state == Some(SqlState::TRANSACTION_RESOLUTION_UNKNOWN);
         self.has_effects |= has_changes && outcome.is_ok() || self.commit_is_in_doubt;
@@ -124,25 +124,25 @@ impl Session {
         Ok(())
     }
 
-    async fn commit_with_all_files(&mut self, tenure: Option<Tenure>) -> Result<()> {
+    async fn commit_with_all_files(&mut self, term: Option<Term>) -> Result<()> {
         self.remake_lost_files(Suspects::Unreachable).await?;
-        let mut outcome = self.commit_changes(tenure).await;
+        let mut outcome = self.commit_changes(term).await;
         for _ in 0..MOST_TRIES {
             if outcome != Err(lost_file()) || !self.remake_lost_files(Suspects::All).await? {
                 break;
             }
-            outcome = self.commit_changes(tenure).await;
+            outcome = self.commit_changes(term).await;
         }
         outcome
     }
 
-    async fn commit_changes(&mut self, tenure: Option<Tenure>) -> Result<()> {
+    async fn commit_changes(&mut self, term: Option<Term>) -> Result<()> {
         let Some(transaction) = &mut self.transaction else { return Ok(()) };
         transaction.snapshot = None;
         let (catalog, writes) = (transaction.tables.catalog().clone(), transaction.writes.clone());
         let committing = || self.engine.storage.committing(catalog.clone(), writes.clone());
         if transaction.kind == Kind::Statement {
-            return committing().commit(tenure).await;
+            return committing().commit(term).await;
         }
         self.check_still_admin().await?;
         let (mut doubted, mut tries) = (Vec::<Arc<Table>>::new(), 0);
@@ -153,7 +153,7 @@ impl Session {
             for table in &doubted {
                 self.check_keys(table).await?;
             }
-            match committing.commit(tenure).await {
+            match committing.commit(term).await {
                 Err(error) if error == keys_conflict() && tries < MOST_TRIES => {}
                 outcome => return outcome,
             }

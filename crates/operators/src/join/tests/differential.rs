@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng as Rng;
 
 use super::*;
-use crate::hash::absorb;
+use pivotwell_runtime::hash::absorb;
 
 const MARK: ColumnId = ColumnId(99);
 

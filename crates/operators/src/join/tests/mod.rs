@@ -22,8 +22,8 @@ use parking_lot::Mutex;
 use pivotwell_protocol::{Build, ColumnId, Join, JoinId, JoinKey, JoinKind, Size};
 
 use super::{BuildSide, JoinCounters, JoinExec, JoinTable, MarkSink};
-use crate::batch::batch_of;
-use crate::exec::Exec;
+use pivotwell_runtime::batch::batch_of;
+use pivotwell_runtime::exec::Exec;
 
 fn batch(rows: usize, columns: Vec<(u32, ArrayRef)>) -> RecordBatch {
     let field = |(id, column): &(u32, ArrayRef)| {

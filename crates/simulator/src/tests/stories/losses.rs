@@ -1,6 +1,6 @@
 //! What cannot be computed again, while its holders and its coordinators come and go.
 
-use pivotwell_protocol::{SqlState, Tenure};
+use pivotwell_protocol::{SqlState, Term};
 use pivotwell_scheduler::Replayed;
 
 use super::*;
@@ -58,20 +58,20 @@ impl Story {
         self.epoch += 1;
         let (planner, client) = (self.origin.clone(), self.client);
         let replayed =
-            Replayed::new(self.tenure(), planner, Default::default(), &self.journal, Some(client));
+            Replayed::new(self.term(), planner, Default::default(), &self.journal, Some(client));
         self.scheduler = Scheduler::new(Limits::default());
         (self.running, self.released) = Default::default();
         self.step(Event::TakenOver { user: String::new(), query: Box::new(replayed.unwrap()) });
         self.step(Event::Consumed { query: QUERY, rows: client });
     }
 
-    fn tenure(&self) -> Tenure {
-        Tenure { query: QUERY, epoch: self.epoch }
+    fn term(&self) -> Term {
+        Term { query: QUERY, epoch: self.epoch }
     }
 
     fn join_holding(&mut self, worker: WorkerId, attempts: &[AttemptId]) {
         self.hello(worker, worker);
-        let report = Report::Holding { tenure: self.tenure(), attempts: attempts.into() };
+        let report = Report::Holding { term: self.term(), attempts: attempts.into() };
         self.step(Event::Reported { worker, report });
     }
 

@@ -13,7 +13,7 @@ use iceberg::spec::{
 use itertools::Itertools;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use pivotwell_calendar::print;
-use pivotwell_operators::scan::MAPPED_NAMES;
+use pivotwell_formats::scan::MAPPED_NAMES;
 use pivotwell_protocol::{Error, Result};
 
 use super::unreadable;

@@ -153,7 +153,7 @@ fn decode_vector(file: &[u8], part: &FileScanTaskDeleteFile) -> Outcome<Position
 }
 
 fn decode(bytes: Bytes) -> Outcome<Positions> {
-    pivotwell_operators::scan::verify_pages(&bytes)?;
+    pivotwell_formats::scan::verify_pages(&bytes)?;
     let plain = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
     let builder = ParquetRecordBatchReaderBuilder::try_new_with_options(bytes, plain)?;
     let mask = ProjectionMask::columns(builder.parquet_schema(), ["file_path", "pos"]);

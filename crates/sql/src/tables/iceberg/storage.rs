@@ -65,7 +65,7 @@ fn restate(form: &NormalForm, file: Bytes) -> Outcome<(Bytes, Option<Manifest>)>
     Ok((restated, Some(manifest)))
 }
 
-/// Writers copy them from footers, [false ones](pivotwell_operators::footer) too.
+/// Writers copy them from footers, [false ones](pivotwell_formats::footer) too.
 fn has_absurd_bounds(file: &DataFile) -> bool {
     let mut least = file.lower_bounds().iter();
     least.any(|(id, least)| file.upper_bounds().get(id).is_some_and(|most| least > most))

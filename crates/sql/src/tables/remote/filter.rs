@@ -23,7 +23,7 @@ use pivotwell_protocol::Error;
 use serde::{Deserialize, Serialize};
 
 use super::{Link, Question, Reply};
-use crate::program::{self, SentExpr};
+use pivotwell_executor::program::{self, SentExpr};
 
 #[derive(Serialize, Deserialize)]
 pub enum Filter {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentBatch;
 use pivotwell_catalog::{Layout, Rounding, Statistics, Table, Users, Views};
 use pivotwell_dialect::to_error;
-use pivotwell_operators::scan::Rules;
+use pivotwell_formats::scan::Rules;
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{Error, File, Identity, Result};
 use serde::Serialize;
@@ -21,10 +21,10 @@ use serde::Serialize;
 use super::filter::Filter;
 use super::{Changes, Link, Listings, Outline, Pin, Question, Reply, Scans, SentQuery};
 use crate::lower::Lowered;
-use crate::program::{Program, SentTable};
 use crate::system;
 use crate::tables::load::NAMELESS;
 use crate::tables::{PinnedTable, Selection, Tables, rows_in};
+use pivotwell_executor::program::{Program, SentTable};
 
 /// A process that has been sent more tables than this, with their samples, forgets them all.
 const MOST_TABLES_SENT: usize = 64;

@@ -1,6 +1,6 @@
 //! The same pair, with third nodes whose own links to the holder are good.
 
-use pivotwell_operators::exchange::Remote;
+use pivotwell_exchange::Remote;
 use pivotwell_protocol::LinkHealth;
 
 use super::*;
@@ -71,7 +71,7 @@ async fn a_holder_that_is_silent_is_not_called_slow() {
     pair.link.send_replace(Link::Paused);
     pair.client.doubt(holder);
     pair.client.lags(QUERY, holder);
-    assert_eq!(pair.client.laggards(), []);
+    assert_eq!(pair.client.slow_sources(), []);
 }
 
 #[tokio::test]

@@ -1,0 +1,108 @@
+//! The pictures of queries: drawn on demand while they run, and kept in the catalog afterwards.
+//!
+//! A query's end costs it one insertion here. Drawing and saving happen later, for many at once,
+//! so a coordinator that is killed loses the pictures of its last moment, and nothing else.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use chrono::Utc;
+use parking_lot::Mutex;
+use pivotwell_catalog::SavedPicture;
+use pivotwell_planner::Planner;
+use pivotwell_protocol::picture::{Picture, Progress};
+use pivotwell_protocol::{Error, QueryId, Result};
+use pivotwell_scheduler::Trace;
+use serde::Serialize;
+
+use super::Driver;
+
+/// While this many wait for the catalog, further queries leave no picture.
+const MAX_UNSAVED: usize = 4096;
+/// A query that has taken this long, or met a fault, is one that somebody may ask about.
+const NOTABLE: Duration = Duration::from_secs(1);
+
+pub struct ProfileCache {
+    /// The moment from which the scheduler is told the time.
+    pub epoch: Instant,
+    unsaved: Mutex<BTreeMap<QueryId, Arc<Ended>>>,
+}
+
+struct Ended {
+    planner: Arc<Planner>,
+    trace: Box<Trace>,
+    at: Duration,
+}
+
+#[derive(Serialize)]
+struct Dated {
+    /// Milliseconds since 1970.
+    began_at: f64,
+    #[serde(flatten)]
+    picture: Picture,
+}
+
+impl ProfileCache {
+    pub fn new() -> Self {
+        Self { epoch: Instant::now(), unsaved: Mutex::default() }
+    }
+
+    pub fn add(&self, query: QueryId, planner: Arc<Planner>, trace: Box<Trace>) {
+        let mut unsaved = self.unsaved.lock();
+        if unsaved.len() < MAX_UNSAVED {
+            unsaved.insert(query, Arc::new(Ended { planner, trace, at: self.epoch.elapsed() }));
+        }
+    }
+}
+
+impl Driver {
+    /// Of a query that this coordinator is running.
+    pub fn progress(&self, query: QueryId) -> Option<Progress> {
+        self.scheduler.lock().progress(query)
+    }
+
+    /// As JSON. That of another coordinator's query is as old as its last saving.
+    pub fn picture(&self, query: QueryId) -> Result<Option<String>> {
+        match self.draw(query)? {
+            Some(picture) => Ok(Some(picture.json)),
+            None => self.catalog.picture(query),
+        }
+    }
+
+    /// Saves the pictures of the queries that have ended, and if `running_too`, of the long ones.
+    pub fn save_pictures(&self, running_too: bool) -> Result<()> {
+        let ended: Vec<_> = self.profile_cache.unsaved.lock().keys().copied().collect();
+        let running =
+            if running_too { self.scheduler.lock().older_than(NOTABLE) } else { Vec::new() };
+        let drawn = ended.iter().chain(&running).filter_map(|&query| self.draw(query).transpose());
+        let saved = drawn.collect::<Result<Vec<_>>>().and_then(|pictures| {
+            if pictures.is_empty() { Ok(()) } else { self.catalog.save_pictures(&pictures) }
+        });
+        for query in ended {
+            let removed = self.profile_cache.unsaved.lock().remove(&query);
+            // A large plan is slow to free, so it is not freed under the lock.
+            drop(removed);
+        }
+        saved
+    }
+
+    fn draw(&self, query: QueryId) -> Result<Option<SavedPicture>> {
+        let ended = self.profile_cache.unsaved.lock().get(&query).cloned();
+        let drawing = std::panic::AssertUnwindSafe(|| match ended {
+            Some(ended) => Some((ended.trace.picture(&ended.planner, ended.at)?, ended.at)),
+            None => {
+                let scheduler = self.scheduler.lock();
+                Some((scheduler.picture(query)?, scheduler.now()))
+            }
+        });
+        let Ok(Some((picture, at))) = std::panic::catch_unwind(drawing) else { return Ok(None) };
+        let timeline = &picture.timeline;
+        let notable = timeline.seconds >= NOTABLE.as_secs_f64() || timeline.faults_in_all > 0;
+        let age =
+            self.profile_cache.epoch.elapsed().saturating_sub(at).as_secs_f64() + timeline.seconds;
+        let began_at = Utc::now().timestamp_micros() as f64 / 1e3 - age * 1e3;
+        let json = serde_json::to_string(&Dated { began_at, picture }).map_err(Error::internal)?;
+        Ok(Some(SavedPicture { query, notable, json }))
+    }
+}

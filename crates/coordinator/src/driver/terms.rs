@@ -1,0 +1,100 @@
+//! The queries that this coordinator believes it owns, from their first row in the history to their
+//! last. The catalog may know better, and [`peers`](crate::peers) compares the two.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use pivotwell_protocol::{Bytes, Error, QueryId, Result, Term, Totals};
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use crate::spool::Account;
+
+pub struct Owned {
+    pub term: Term,
+    pub user: String,
+    /// Before any of its files was listed.
+    pub began: Instant,
+    pub spooled: Arc<Account>,
+    /// The size of its program, which holds its constants.
+    pub program_bytes: OnceLock<Bytes>,
+    /// Set once the scheduler is done with it, which may be long before its client is.
+    pub final_totals: OnceLock<Totals>,
+    /// It can be taken over.
+    pub recoverable: bool,
+    /// Why it was stopped from outside its session. Its reader gets no more rows.
+    pub stopped: OnceLock<Error>,
+    /// Somebody has asked for its end, which must also reach it before it is with the scheduler.
+    pub cancelled: CancellationToken,
+}
+
+impl Owned {
+    pub async fn until_cancelled<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.cancelled.run_until_cancelled(work).await.ok_or_else(Error::cancelled)?
+    }
+}
+
+#[derive(Default)]
+pub struct Terms {
+    all: Mutex<HashMap<QueryId, Arc<Owned>>>,
+    /// Those that somebody waits to hear the end of. Each is gone once nobody does.
+    watched: Mutex<HashMap<Term, oneshot::Sender<()>>>,
+}
+
+impl Terms {
+    /// Completes when a worker says that `term` has a successor, also after it has ended here.
+    pub fn until_taken(&self, term: Term) -> impl Future<Output = ()> + use<> {
+        let ((tell, told), mut watched) = (oneshot::channel(), self.watched.lock());
+        watched.retain(|_, tell| !tell.is_closed());
+        watched.insert(term, tell);
+        told.map(drop)
+    }
+
+    /// `later` has begun elsewhere. Returns the term that it has ended, if that still runs here.
+    pub(super) fn note_takeover(&self, later: Term) -> Option<Arc<Owned>> {
+        let is_over = |it: &Term| it.query == later.query && it.epoch < later.epoch;
+        self.watched.lock().retain(|term, _| !is_over(term));
+        self.get(later.query).filter(|owned| is_over(&owned.term))
+    }
+
+    /// Of two terms of one query, only the later stays.
+    pub fn begin(&self, term: Term, user: String, recoverable: bool) -> Arc<Owned> {
+        let (spooled, program_bytes, final_totals, stopped, cancelled) = Default::default();
+        let owned = Arc::new(Owned {
+            term,
+            user,
+            began: Instant::now(),
+            spooled,
+            program_bytes,
+            final_totals,
+            recoverable,
+            stopped,
+            cancelled,
+        });
+        let mut all = self.all.lock();
+        let displaced = match all.get(&term.query) {
+            Some(other) if other.term.epoch > term.epoch => Some(owned.clone()),
+            _ => all.insert(term.query, owned.clone()),
+        };
+        displaced.inspect(|earlier| drop(earlier.stopped.set(Error::taken_over())));
+        owned
+    }
+
+    pub fn end(&self, term: Term) {
+        let mut all = self.all.lock();
+        if all.get(&term.query).is_some_and(|owned| owned.term == term) {
+            all.remove(&term.query);
+        }
+    }
+
+    pub fn get(&self, query: QueryId) -> Option<Arc<Owned>> {
+        self.all.lock().get(&query).cloned()
+    }
+
+    pub fn all(&self) -> Vec<Arc<Owned>> {
+        self.all.lock().values().cloned().collect()
+    }
+}

@@ -1,0 +1,236 @@
+//! Which worker has which disk, and whether what is on it has been compared with the catalog.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pivotwell_protocol::{Archive, Bytes, DiskId, Holder, Mount, Result, Stamp};
+use pivotwell_sql::system::{WorkerRow, WorkerState};
+
+use super::Storage;
+use crate::clock;
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+const LOOK_INTERVAL_A_WORKER: Duration = Duration::from_micros(200);
+
+/// One answer may just be late. A disk that has missed so many has failed.
+pub(super) const MOST_MISSED_INVENTORIES: u32 = 2;
+
+/// Every disk that has joined this coordinator.
+#[derive(Default)]
+pub(super) struct DiskRegistry {
+    pub members: BTreeMap<DiskId, Member>,
+    /// Changes whenever a disk comes, goes or moves.
+    pub version: u64,
+}
+
+#[derive(Clone)]
+pub(super) struct Member {
+    pub holder: Arc<Holder>,
+    pub run: u64,
+    /// Its worker is connected, and not silent.
+    pub live: bool,
+    /// Its worker is connected, and silent.
+    pub silent: bool,
+    pub draining: bool,
+    /// In how many rounds in a row its live worker has given no inventory.
+    pub inventories_missed: u32,
+    /// How often it has begun a run or stopped serving, and of how many of these the catalog knows.
+    pub changes: u64,
+    pub changes_recorded: u64,
+    /// The catalog lists no copy that was missing when this run of its worker began.
+    pub reconciled: bool,
+    /// It remembers this commit, and the catalog does not.
+    pub ahead: Option<Stamp>,
+    /// It has been told of some commit, and so by a catalog that was believed.
+    pub remembers: bool,
+    /// As it was when the disk last said so.
+    pub archive: Archive,
+    /// Held while its archive is brought up to a commit.
+    pub archiving: Arc<tokio::sync::Mutex<()>>,
+    /// Since when it has not been live, or has given no inventory.
+    pub missed_since: Option<Instant>,
+    pub failed_at: Option<Instant>,
+    pub retiring: bool,
+    /// The catalog lists a copy on it, be it only of a kept file.
+    pub is_needed: bool,
+    /// The copies that it has of the files that hold tables' rows.
+    pub files: u64,
+    pub bytes: Bytes,
+}
+
+impl DiskRegistry {
+    pub fn ahead(&self) -> impl Iterator<Item = (&Holder, Stamp)> {
+        self.members.values().filter_map(|member| Some((&*member.holder, member.ahead?)))
+    }
+
+    pub fn serves(&self, disk: DiskId) -> bool {
+        self.members.get(&disk).is_some_and(Member::serves)
+    }
+
+    /// The disks that may be given new copies, in the order of their ids.
+    pub fn writable(&self) -> Vec<Arc<Holder>> {
+        let writable =
+            self.members.values().filter(|it| it.serves() && !it.draining && !it.retiring);
+        writable.map(|member| member.holder.clone()).collect()
+    }
+
+    /// Says whether anything has changed.
+    fn follow(&mut self, workers: Vec<WorkerRow>) -> bool {
+        let (silent, mut live): (BTreeMap<_, _>, BTreeMap<_, _>) = (workers.into_iter())
+            .map(|worker| (worker.disk.id, worker))
+            .partition(|(_, worker)| worker.state == WorkerState::Silent);
+        let before = self.version;
+        for (disk, member) in &mut self.members {
+            let worker = live.get(disk);
+            member.silent = worker.is_none() && silent.contains_key(disk);
+            if worker.is_none_or(|worker| worker.disk.run == member.run) {
+                let now =
+                    (worker.is_some(), worker.is_some_and(|it| it.state == WorkerState::Draining));
+                self.version += u64::from(now != (member.live, member.draining));
+                if member.live && worker.is_none() {
+                    (member.changes, member.inventories_missed) = (member.changes + 1, 0);
+                }
+                (member.live, member.draining) = now;
+                if live.remove(disk).is_none() {
+                    member.missed_since.get_or_insert_with(Instant::now);
+                }
+            }
+        }
+        for (disk, WorkerRow { name, address, zone, disk: mount, .. }) in live {
+            let earlier = self.members.get(&disk);
+            let member = Member {
+                holder: Arc::new(Holder { disk, name, address, zone }),
+                run: mount.run,
+                live: true,
+                silent: false,
+                draining: false,
+                inventories_missed: 0,
+                changes: earlier.map_or(0, |it| it.changes) + 1,
+                changes_recorded: 0,
+                reconciled: false,
+                ahead: earlier.and_then(|it| it.ahead),
+                remembers: false,
+                archive: Archive::default(),
+                archiving: Arc::default(),
+                missed_since: Some(
+                    earlier.and_then(|it| it.missed_since).unwrap_or(Instant::now()),
+                ),
+                failed_at: None,
+                retiring: false,
+                is_needed: false,
+                files: 0,
+                bytes: Bytes(0),
+            };
+            self.members.insert(disk, member);
+            self.version += 1;
+        }
+        self.version != before
+    }
+}
+
+impl Member {
+    pub fn serves(&self) -> bool {
+        self.live && self.reconciled && !self.has_failed()
+    }
+
+    /// Its worker is connected, and the disk is expected to serve soon.
+    pub fn is_coming(&self) -> bool {
+        self.silent || self.live && !self.is_heard() && !self.has_failed()
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.inventories_missed >= MOST_MISSED_INVENTORIES
+    }
+
+    pub fn is_heard(&self) -> bool {
+        self.reconciled || self.ahead.is_some()
+    }
+
+    fn state(&self) -> WorkerState {
+        match self {
+            Self { ahead: Some(_), .. } => WorkerState::Ahead,
+            _ if self.has_failed() && !self.retiring => WorkerState::DiskFailed,
+            Self { reconciled: false, .. } => WorkerState::Joining,
+            Self { retiring: true, is_needed: false, .. } => WorkerState::Retired,
+            Self { retiring: true, .. } => WorkerState::Retiring,
+            _ => WorkerState::Active,
+        }
+    }
+}
+
+impl Storage {
+    pub(super) async fn follow_workers(self) {
+        loop {
+            let workers =
+                self.blocking(|it| Ok(it.look_at_workers().len() as u32)).await.unwrap_or(0);
+            tokio::time::sleep(LOOK_INTERVAL + LOOK_INTERVAL_A_WORKER * workers).await;
+        }
+    }
+
+    pub(super) fn look_at_workers(&self) -> Vec<WorkerRow> {
+        let _in_turn = self.0.looking.lock();
+        let workers = self.0.driver.workers();
+        if self
+            .0
+            .disk_registry
+            .send_if_modified(|disk_registry| disk_registry.follow(workers.clone()))
+        {
+            self.0.round_wanted.notify_one();
+        }
+        workers
+    }
+
+    /// Tells the catalog which disks have changed, so that no write commits on what it saw of them
+    /// before. Returns the members, as of which that holds.
+    pub(super) fn record_disks(&self) -> Result<BTreeMap<DiskId, Member>> {
+        let members = self.0.disk_registry.borrow().members.clone();
+        let changed = members.values().filter(|it| it.changes > it.changes_recorded);
+        let changed: Vec<_> = changed.map(|member| member.holder.clone()).collect();
+        if !changed.is_empty() {
+            self.0.catalog.note_changes_of(&changed)?;
+            self.0.disk_registry.send_modify(|disk_registry| {
+                for (disk, member) in &mut disk_registry.members {
+                    let recorded = members.get(disk).map_or(0, |it| it.changes);
+                    member.changes_recorded = member.changes_recorded.max(recorded);
+                }
+            });
+        }
+        Ok(members)
+    }
+
+    /// The rows of `system.workers`.
+    pub fn workers(&self) -> Vec<WorkerRow> {
+        let mut workers = self.look_at_workers();
+        let disk_registry = self.0.disk_registry.borrow();
+        for worker in &mut workers {
+            let Some(member) = disk_registry.members.get(&worker.disk.id) else { continue };
+            (worker.stored_files, worker.stored_bytes) = (member.files, member.bytes);
+            if worker.state == WorkerState::Active {
+                worker.state = member.state();
+            }
+        }
+        workers
+    }
+
+    /// Whether what is on the disk has been compared with the catalog.
+    pub fn has_heard_of(&self, disk: Mount) -> bool {
+        self.0
+            .disk_registry
+            .borrow()
+            .members
+            .get(&disk.id)
+            .is_some_and(|it| it.run == disk.run && it.is_heard())
+    }
+
+    /// Waits until `ready`, for no longer than `patience`. Says whether it is.
+    pub(super) async fn await_disk_registry(
+        &self,
+        patience: Duration,
+        ready: impl FnMut(&DiskRegistry) -> bool,
+    ) -> bool {
+        let mut disk_registry = self.0.disk_registry.subscribe();
+        clock::timeout(patience, async { disk_registry.wait_for(ready).await.is_ok() }).await
+            == Some(true)
+    }
+}

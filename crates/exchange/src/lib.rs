@@ -1,0 +1,43 @@
+//! The verified exchange: how rows get from the attempts of one stage to those of the next.
+//!
+//! ```text
+//!   OutputWriter -> runs -> OutputStore -> Cursor -+-------------------------> ExchangeReader
+//!                  (in memory, or in               |                             ^
+//!                   blocks on disk)                +-> Reply -> frames -> Receiver
+//! ```
+//!
+//! An output is a list of runs. A run is a few MiB of rows in bucket order or key order, so any
+//! selection is one stretch of each run, and a bucket costs nothing however small it is. Hashed
+//! rows are packed into fewer bytes on the wire, on disk, and in a store that is filling up.
+//!
+//! A reader yields every row that it was asked for, or ends in
+//! [`Failure::Unreadable`](pivotwell_protocol::Failure::Unreadable). It never ends early.
+//!
+//! There is no socket here. A transport implements [`Remote`] and serves [`OutputStore::reply`].
+
+mod cursor;
+mod disk;
+mod flat;
+mod frame;
+mod keys;
+mod merge;
+mod numbers;
+mod packed;
+mod reader;
+mod run;
+mod size;
+mod slow_sources;
+mod store;
+mod wire;
+mod writer;
+
+pub use flat::retyped;
+pub use frame::Frame;
+pub use reader::{ExchangeReadExec, ExchangeReader, Remote, STREAM_WINDOW_BYTES};
+pub use size::compact_bytes;
+pub use store::OutputStore;
+pub use wire::{Part, Receiver, Reply, Request, ResultDecoder};
+pub use writer::OutputWriter;
+
+#[cfg(test)]
+mod tests;

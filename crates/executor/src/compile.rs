@@ -1,0 +1,333 @@
+//! Turns a task into a physical plan of one partition.
+//!
+//! ```text
+//!   ScanExec or ExchangeReadExec -> JoinExec or one of DataFusion's operators -> ... -> SinkExec
+//! ```
+//!
+//! The plan is built as the fragment says, and no optimizer sees it: the planner has decided.
+//! Between any two steps, each field is named by its [`ColumnId`], is nullable, and has the
+//! program's type. A batch with no columns still has its row count.
+
+mod aggregate;
+mod guard;
+mod local;
+mod operator;
+mod project;
+mod sink;
+mod stream;
+#[cfg(test)]
+mod tests;
+mod unnest;
+mod wide_sort;
+mod window;
+mod write;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use arrow::datatypes::{Schema, SchemaRef};
+use datafusion::common::{Result, internal_datafusion_err, internal_err};
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::{PhysicalExpr, conjunction_opt};
+use pivotwell_exchange::{ExchangeReadExec, ExchangeReader, OutputStore};
+use pivotwell_formats::scan::{self, Files, ScanExec};
+use pivotwell_operators::join::{BuildSide, Chain, Granter, JoinExec, JoinTable, MultiwayExec};
+use pivotwell_operators::kernels;
+use pivotwell_operators::runtime_filter::KeyFilter;
+use pivotwell_protocol::{
+    Aggregate, Blocks, BroadcastId, ColumnId, ExchangeId, ExprId, FileRows, Join, Manifest,
+    Operator, Piece, QueryId, Scan, Source, Step, Task,
+};
+use pivotwell_runtime::exec::{Exec, Plan};
+use tokio::sync::Semaphore;
+
+pub use self::local::run_locally;
+use self::project::ProjectExec;
+use self::sink::Outputs;
+pub use self::sink::{Progress, SinkExec};
+pub use self::write::Destinations;
+use crate::program::{Program, Table, column_id};
+
+/// What a worker knows of a query and has for it, at the moment when a task arrives.
+#[derive(Clone)]
+pub struct TaskEnv {
+    pub query: QueryId,
+    pub program: Arc<Program>,
+    pub manifests: Arc<HashMap<ExchangeId, Arc<Manifest>>>,
+    pub files: Arc<Files>,
+    /// One for each slot, for the query's scans of far files.
+    pub decoders: Arc<Semaphore>,
+    pub destinations: Arc<Destinations>,
+    pub store: OutputStore,
+    pub reader: ExchangeReader,
+    /// The batch size of the context in which the plan will run.
+    pub batch_rows: usize,
+    /// The attempt has run out of memory before, so nothing is used that cannot spill.
+    pub frugal: bool,
+}
+
+/// The rows in a batch after an allocation has been refused. A function that makes much of each row
+/// may then fit, and is still not called for every one.
+pub const NARROW_BATCH_ROWS: usize = 32;
+
+/// How much speed an attempt gives up to need less memory.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Thrift {
+    None,
+    /// Nothing is used that cannot spill.
+    Frugal,
+    /// Its batches are also tiny, so nothing is used that minds only their count of rows.
+    Utmost,
+}
+
+impl Thrift {
+    fn of(frugal: bool, batch_rows: usize) -> Self {
+        match (frugal, batch_rows) {
+            (false, _) => Self::None,
+            (true, ..=NARROW_BATCH_ROWS) => Self::Utmost,
+            (true, _) => Self::Frugal,
+        }
+    }
+}
+
+/// What the worker has built for a task. Every broadcast table is here. A filter may not be.
+#[derive(Default)]
+pub struct Broadcasts {
+    pub tables: HashMap<BroadcastId, Arc<JoinTable>>,
+    pub filters: HashMap<BroadcastId, Arc<KeyFilter>>,
+    /// Pays for further indexes of the tables. Without it, joins keep their planned order.
+    pub granter: Option<Granter>,
+}
+
+impl TaskEnv {
+    /// A plan that reads these columns of `blocks`, and adds their size to `bytes`.
+    pub fn read(
+        &self,
+        blocks: &[Blocks],
+        columns: &[ColumnId],
+        bytes: &Arc<AtomicU64>,
+    ) -> Result<ExchangeReadExec> {
+        let manifests = |exchange| self.manifests.get(&exchange).cloned();
+        let schema = self.program.schema(columns)?;
+        self.reader.read(self.query, blocks, schema, manifests, bytes.clone())
+    }
+}
+
+/// The plan of one attempt. It counts into `progress` as it runs.
+pub fn compile(
+    task: &Task,
+    task_env: &TaskEnv,
+    broadcasts: &Broadcasts,
+    progress: &Arc<Progress>,
+) -> Result<SinkExec> {
+    let outputs = Outputs::new(task, &task_env.store);
+    let mut compiler = Compiler { task, task_env, broadcasts, progress, outputs };
+    let source = compiler.source()?;
+    let schema = source.schema();
+    let mut plan = ProjectExec::rename(source, schema)?.counting(&progress.source).into_plan();
+    let program = &task_env.program;
+    let mut steps = task.fragment.steps.iter().enumerate().peekable();
+    while let Some((position, step)) = steps.next() {
+        plan = guard::before(Some(step), plan);
+        plan = match step {
+            Step::Join(join) => match compiler.chain(position) {
+                Some(chain) => {
+                    steps.nth(chain.joins.len() - 2);
+                    let exec = MultiwayExec::try_new(chain, plan)?;
+                    exec.counters().iter().for_each(|counters| progress.watch(counters.clone()));
+                    exec.into_plan()
+                }
+                None => compiler.join(join, plan)?,
+            },
+            Step::Apply(Operator::PartialAggregate(partial))
+                if steps.next_if(|next| merges(next.1, partial)).is_some() =>
+            {
+                aggregate::whole(
+                    program,
+                    partial,
+                    plan,
+                    Thrift::of(task_env.frugal, task_env.batch_rows),
+                )?
+            }
+            Step::Apply(operator) => {
+                operator::apply(program, operator, plan, task_env.batch_rows, task_env.frugal)?
+            }
+        };
+    }
+    let (plan, sink) = write::if_asked(guard::before(None, plan), &task.fragment.sink, task_env)?;
+    SinkExec::try_new(plan, &sink, compiler.outputs, progress.clone())
+}
+
+/// Not with grouping sets: DataFusion fails if it must spill them in one step.
+fn merges(step: &Step, partial: &Aggregate) -> bool {
+    partial.sets.is_none()
+        && matches!(step, Step::Apply(Operator::FinalAggregate(merged)) if merged == partial)
+}
+
+struct Compiler<'a> {
+    task: &'a Task,
+    task_env: &'a TaskEnv,
+    broadcasts: &'a Broadcasts,
+    progress: &'a Progress,
+    outputs: Outputs,
+}
+
+impl Compiler<'_> {
+    fn source(&self) -> Result<Plan> {
+        let (mut rows, mut blocks) = (Vec::new(), Vec::new());
+        for piece in self.task.slice.pieces.iter().cloned() {
+            match piece {
+                Piece::Rows(piece) => rows.push(piece),
+                Piece::Blocks(piece) => blocks.push(piece),
+            }
+        }
+        match &self.task.fragment.source {
+            Source::Scan(scan) if blocks.is_empty() => self.scan(scan, rows),
+            Source::Exchange { columns } if rows.is_empty() => {
+                Ok(self.task_env.read(&blocks, columns, &self.progress.shuffled)?.into_plan())
+            }
+            _ => internal_err!("the slice of {} does not fit its source", self.task.attempt),
+        }
+    }
+
+    fn scan(&self, scan: &Scan, pieces: Vec<FileRows>) -> Result<Plan> {
+        let program = &self.task_env.program;
+        let (stored, ids): (Vec<_>, Vec<_>) = scan.fields.iter().copied().unzip();
+        let fields = program.schema(&ids)?;
+        let (table, sample) = match program.table(scan.table)? {
+            Table::Sampled(table, sample) => (table.as_ref(), Some(*sample)),
+            whole => (whole, None),
+        };
+        let source = match table {
+            Table::Parquet { schema, .. } => {
+                let columns = Arc::new(schema.project(&stored)?);
+                scan::Source::Parquet {
+                    files: self.task_env.files.clone(),
+                    stored: Arc::new(scan::Stored {
+                        columns,
+                        fits: crate::file_types::fits,
+                        cast: crate::cast::cast,
+                    }),
+                    decoders: self.task_env.decoders.clone(),
+                }
+            }
+            Table::Csv { schema, csv } => scan::Source::Csv {
+                files: self.task_env.files.clone(),
+                csv: csv.clone(),
+                columns: schema.clone(),
+                positions: stored,
+                cast: crate::cast::cast,
+            },
+            table => {
+                let table = table.clone();
+                scan::Source::Computed(Box::new(move |rows| {
+                    Ok(table.rows(rows)?.project(&stored)?)
+                }))
+            }
+        };
+        let filters = scan.filters.iter().map(|&filter| program.scalar(filter, &fields));
+        let runtime_filters = scan.runtime_filters.iter().filter_map(|wanted| {
+            let filter = self.broadcasts.filters.get(&wanted.id)?;
+            Some(position(&fields, wanted.column).map(|field| (field, filter.clone())))
+        });
+        Ok(ScanExec::try_new(scan::Scan {
+            source,
+            pieces,
+            sample,
+            filters: filters.collect::<Result<_>>()?,
+            runtime_filters: runtime_filters.collect::<Result<_>>()?,
+            output: scan.output.iter().map(|&id| position(&fields, id)).collect::<Result<_>>()?,
+            fields,
+            scanned: self.progress.scanned.clone(),
+        })?
+        .into_plan())
+    }
+
+    /// The joins from the step at `first` on, if they may take any order and one could matter.
+    fn chain(&self, first: usize) -> Option<Chain> {
+        let fragment = &self.task.fragment;
+        let multiway = fragment.multiways.iter().find(|it| it.first == first)?.clone();
+        let joins =
+            fragment.steps.iter().skip(first).take(multiway.needs.len()).map(|step| match step {
+                Step::Join(join) => Some((
+                    join.clone(),
+                    self.broadcasts.tables.get(&join.build.broadcast?)?.clone(),
+                )),
+                Step::Apply(_) => None,
+            });
+        let program = self.task_env.program.clone();
+        let chain = Chain {
+            joins: joins.collect::<Option<_>>()?,
+            multiway,
+            bind: Box::new(move |conjuncts, pair| residual(&program, conjuncts, pair)),
+            granter: self.broadcasts.granter.clone()?,
+        };
+        chain.may_multiply().then_some(chain)
+    }
+
+    fn join(&mut self, join: &Join, probe: Plan) -> Result<Plan> {
+        let TaskEnv { program, .. } = self.task_env;
+        let build = match join.build.broadcast {
+            Some(id) => match self.broadcasts.tables.get(&id) {
+                Some(table) => BuildSide::Shared(table.clone()),
+                None => return internal_err!("{id} has not been built"),
+            },
+            None => {
+                let buckets = &self.task.slice.buckets;
+                let blocks: Vec<_> =
+                    join.build.side.iter().filter_map(|it| it.within(buckets)).collect();
+                let shuffled = &self.progress.shuffled;
+                let side = self.task_env.read(&blocks, &join.build.columns, shuffled)?;
+                BuildSide::Own(side.into_plan())
+            }
+        };
+        let pair = JoinExec::pair_schema(&probe.schema(), &build.schema());
+        let residual = residual(program, &join.residual, &pair)?;
+        let marks = match &join.marks {
+            Some(marks) => Some(self.outputs.marks(marks, &*program.schema(&marks.columns)?)?),
+            None => None,
+        };
+        let exec = JoinExec::try_new(join, probe, build, residual, marks)?;
+        self.progress.watch(exec.counters());
+        Ok(exec.into_plan())
+    }
+}
+
+fn residual(
+    program: &Program,
+    conjuncts: &[ExprId],
+    pair: &SchemaRef,
+) -> Result<Option<Arc<dyn PhysicalExpr>>> {
+    let conjuncts = conjuncts.iter().map(|&conjunct| program.scalar(conjunct, pair));
+    let all = conjunction_opt(conjuncts.collect::<Result<Vec<_>>>()?);
+    all.map(|all| kernels::accelerated(all, pair)).transpose()
+}
+
+fn position(schema: &Schema, id: ColumnId) -> Result<usize> {
+    let found = schema.fields().iter().position(|field| column_id(field.name()) == Some(id));
+    found.ok_or_else(|| internal_datafusion_err!("a step reads {id}, which is not in its input"))
+}
+
+fn column(schema: &Schema, id: ColumnId) -> Result<Arc<dyn PhysicalExpr>> {
+    let position = position(schema, id)?;
+    Ok(Arc::new(Column::new(schema.field(position).name(), position)))
+}
+
+fn columns_of(schema: &Schema) -> Result<Vec<ColumnId>> {
+    let ids = schema.fields().iter().map(|field| column_id(field.name()));
+    ids.collect::<Option<_>>()
+        .ok_or_else(|| internal_datafusion_err!("a field has no id: {schema}"))
+}
+
+/// These columns of `input`, in this order.
+fn select(program: &Program, input: Plan, columns: &[ColumnId]) -> Result<Plan> {
+    let schema = input.schema();
+    let values = columns.iter().map(|&id| column(&schema, id)).collect::<Result<_>>()?;
+    Ok(ProjectExec::try_new(input, values, program.schema(columns)?)?.into_plan())
+}
+
+/// All of `input`'s columns, by position, as these.
+fn rename(program: &Program, input: Plan, columns: &[ColumnId]) -> Result<Plan> {
+    Ok(ProjectExec::rename(input, program.schema(columns)?)?.into_plan())
+}

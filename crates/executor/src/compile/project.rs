@@ -1,0 +1,87 @@
+//! A projection whose output schema is given rather than derived.
+//!
+//! DataFusion's operators name and type their outputs themselves, and mark some as never NULL.
+//! This one brings any of them back to what the program says, so that outputs of different plans
+//! are interchangeable. It passes on no knowledge of order or constants, and costs nothing to make.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use datafusion::common::{Result, internal_err};
+use datafusion::execution::TaskContext;
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::Column;
+use futures::StreamExt;
+use itertools::Itertools;
+use pivotwell_runtime::batch::{batch_of, cast_strictly};
+use pivotwell_runtime::exec::{Batches, Exec, Plan};
+
+#[derive(Clone)]
+pub(super) struct ProjectExec {
+    input: Plan,
+    /// One for each field of the output.
+    values: Arc<[Arc<dyn PhysicalExpr>]>,
+    rows: Arc<AtomicU64>,
+    schema: SchemaRef,
+}
+
+impl ProjectExec {
+    pub fn try_new(
+        input: Plan,
+        values: Vec<Arc<dyn PhysicalExpr>>,
+        schema: SchemaRef,
+    ) -> Result<Self> {
+        if values.len() != schema.fields().len() {
+            return internal_err!("{} makes {} columns for {schema}", input.name(), values.len());
+        }
+        Ok(Self { input, values: values.into(), rows: Arc::default(), schema })
+    }
+
+    /// The input's columns in their order, under the fields of `schema`.
+    pub fn rename(input: Plan, schema: SchemaRef) -> Result<Self> {
+        let own = input.schema();
+        let columns = own.fields().iter().enumerate();
+        let values = columns.map(|(at, field)| Arc::new(Column::new(field.name(), at)) as _);
+        Self::try_new(input, values.collect(), schema)
+    }
+
+    /// Adds to `rows` as they come through.
+    pub fn counting(self, rows: &Arc<AtomicU64>) -> Self {
+        Self { rows: rows.clone(), ..self }
+    }
+
+    fn project(&self, batch: &RecordBatch) -> Result<RecordBatch> {
+        let (schema, rows) = (self.schema(), batch.num_rows());
+        let columns = self.values.iter().zip(schema.fields()).map(|(value, field)| {
+            let column = value.evaluate(batch)?.into_array(rows)?;
+            Ok(cast_strictly(&column, field.data_type())?)
+        });
+        let columns = columns.collect::<Result<_>>()?;
+        self.rows.fetch_add(rows as u64, Ordering::Relaxed);
+        Ok(batch_of(schema, columns, rows)?)
+    }
+}
+
+impl Exec for ProjectExec {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn inputs(&self) -> Vec<&Plan> {
+        vec![&self.input]
+    }
+
+    fn run(&self, context: Arc<TaskContext>) -> Result<Batches> {
+        let own = self.clone();
+        Ok(self.input.execute(0, context)?.map(move |batch| own.project(&batch?)).boxed())
+    }
+}
+
+impl fmt::Display for ProjectExec {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "ProjectExec: {}", self.values.iter().join(", "))
+    }
+}

@@ -1,0 +1,179 @@
+//! The root of every plan, which writes the attempt's outputs, and the counts that it reports.
+//!
+//! Outputs become readable only after the input has ended without an error.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use arrow::datatypes::{Schema, SchemaRef};
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use futures::{FutureExt, StreamExt, TryStreamExt, future};
+use parking_lot::Mutex;
+use pivotwell_exchange::{OutputStore, OutputWriter};
+use pivotwell_operators::join::{JoinCounters, MarkSink};
+use pivotwell_protocol::{
+    AttemptId, Bytes, Counts, Finished, Layout, Marks, Output, QueryId, Rows, Sink, Task,
+};
+use pivotwell_runtime::exec::{Batches, Exec, Plan};
+use pivotwell_runtime::pace::Pace;
+
+/// What an attempt has done so far. It can be read from any thread while the attempt runs.
+#[derive(Default)]
+pub struct Progress {
+    pub(super) scanned: Arc<AtomicU64>,
+    pub(super) source: Arc<AtomicU64>,
+    pub(super) shuffled: Arc<AtomicU64>,
+    /// The bytes read for the broadcast tables and filters that this attempt began to build.
+    pub broadcast: Arc<AtomicU64>,
+    written: AtomicU64,
+    /// The bytes written to spill files, by whatever operator.
+    pub spilled: Arc<AtomicU64>,
+    joins: Mutex<Vec<Arc<JoinCounters>>>,
+}
+
+impl Progress {
+    pub(super) fn watch(&self, join: Arc<JoinCounters>) {
+        self.joins.lock().push(join);
+    }
+
+    /// For an attempt that starts again from its beginning.
+    pub fn restart(&self) {
+        for count in [&*self.scanned, &*self.source, &*self.shuffled, &self.written, &*self.spilled]
+        {
+            count.store(0, Relaxed);
+        }
+        self.joins.lock().clear();
+    }
+
+    pub fn counts(&self) -> Counts {
+        let joins: Vec<_> = self.joins.lock().iter().map(|join| join.counts()).collect();
+        Counts {
+            busy: Default::default(),
+            scanned: Rows(self.scanned.load(Relaxed)),
+            source: Rows(self.source.load(Relaxed)),
+            joins,
+            written: Rows(self.written.load(Relaxed)),
+            shuffled: Bytes(self.shuffled.load(Relaxed)),
+            broadcast: Bytes(self.broadcast.load(Relaxed)),
+            spilled: Bytes(self.spilled.load(Relaxed)),
+        }
+    }
+}
+
+/// A writer that can be finished once.
+type Writer = Arc<Mutex<Option<OutputWriter>>>;
+
+fn push(writer: &Writer, batch: &arrow::array::RecordBatch) -> Result<()> {
+    writer.lock().as_mut().ok_or_else(run_twice)?.push(batch)
+}
+
+fn run_twice() -> datafusion::error::DataFusionError {
+    internal_datafusion_err!("an attempt's plan was run twice")
+}
+
+/// The outputs of one attempt.
+pub(super) struct Outputs {
+    query: QueryId,
+    attempt: AttemptId,
+    store: OutputStore,
+    marks: Vec<Writer>,
+}
+
+impl Outputs {
+    pub fn new(task: &Task, store: &OutputStore) -> Self {
+        Self { query: task.query, attempt: task.attempt, store: store.clone(), marks: Vec::new() }
+    }
+
+    pub fn marks(&mut self, marks: &Marks, schema: &Schema) -> Result<MarkSink> {
+        let sink = Sink {
+            exchange: marks.exchange,
+            columns: marks.columns.clone(),
+            layout: Layout::Hashed(marks.columns.clone()),
+            sketch: Vec::new(),
+        };
+        let writer = self.writer(&sink, schema)?;
+        self.marks.push(writer.clone());
+        Ok(Arc::new(move |batch| future::ready(push(&writer, &batch)).boxed()))
+    }
+
+    fn writer(&self, sink: &Sink, input: &Schema) -> Result<Writer> {
+        Ok(Arc::new(Mutex::new(Some(self.store.writer(self.query, self.attempt, sink, input)?))))
+    }
+}
+
+/// Runs its input to the end and yields no rows. What it wrote is then in [`Self::finished`].
+#[derive(Clone)]
+pub struct SinkExec {
+    input: Plan,
+    rows: Writer,
+    is_result: bool,
+    outputs: Arc<Outputs>,
+    progress: Arc<Progress>,
+    finished: Arc<Mutex<Option<Finished>>>,
+}
+
+impl SinkExec {
+    pub(super) fn try_new(
+        input: Plan,
+        sink: &Sink,
+        outputs: Outputs,
+        progress: Arc<Progress>,
+    ) -> Result<Self> {
+        Ok(Self {
+            rows: outputs.writer(sink, &input.schema())?,
+            input,
+            is_result: sink.layout == Layout::Result,
+            outputs: Arc::new(outputs),
+            progress,
+            finished: Arc::default(),
+        })
+    }
+
+    /// The attempt's report, once its stream has ended.
+    pub fn finished(&self) -> Option<Finished> {
+        self.finished.lock().take()
+    }
+
+    async fn write(self, mut batches: SendableRecordBatchStream) -> Result<()> {
+        let mut pace = Pace::new();
+        while let Some(batch) = batches.try_next().await? {
+            push(&self.rows, &batch)?;
+            self.progress.written.fetch_add(batch.num_rows() as u64, Relaxed);
+            pace.tick().await;
+        }
+        drop(batches);
+
+        let Outputs { query, attempt, store, marks } = &*self.outputs;
+        let finish = |writer: &Writer| writer.lock().take().ok_or_else(run_twice)?.finish();
+        let outputs: Vec<Output> =
+            [&self.rows].into_iter().chain(marks).map(finish).collect::<Result<_>>()?;
+        let inline_result =
+            self.is_result.then(|| store.inline_result(*query, *attempt, &outputs[0])).flatten();
+        let counts = self.progress.counts();
+        *self.finished.lock() = Some(Finished { counts, outputs, inline_result });
+        Ok(())
+    }
+}
+
+impl Exec for SinkExec {
+    fn schema(&self) -> SchemaRef {
+        Arc::new(Schema::empty())
+    }
+
+    fn inputs(&self) -> Vec<&Plan> {
+        vec![&self.input]
+    }
+
+    fn run(&self, context: Arc<TaskContext>) -> Result<Batches> {
+        let written = self.clone().write(self.input.execute(0, context)?);
+        Ok(written.into_stream().try_filter_map(|()| future::ok(None)).boxed())
+    }
+}
+
+impl fmt::Display for SinkExec {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SinkExec: {} of {}", self.outputs.attempt, self.outputs.query)
+    }
+}

@@ -1,0 +1,260 @@
+//! Turns records into a batch. A record that does not fit fails with the number of its line.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, StringViewArray, StringViewBuilder};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use memchr::{memchr, memchr2};
+use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
+
+use super::infer::keeps;
+use super::{Record, bad_line, closing_quote, is_escape};
+use crate::scan::{Cast, Rules};
+use pivotwell_runtime::batch::batch_of;
+
+const SHOWN_CHARS: usize = 60;
+/// As many as PostgreSQL's protocol can count.
+const MOST_FIELDS: usize = i16::MAX as usize;
+
+pub struct Decoder {
+    csv: Csv,
+    cast: Cast,
+    output: SchemaRef,
+    rules: Vec<Rules>,
+    positions: Vec<usize>,
+    /// For each field of a record of the current file, its place in the output if it has one.
+    places: Vec<Option<usize>>,
+    /// The places in the output that the current file has no field for, with what its folders say.
+    absent: Vec<(usize, Option<String>)>,
+    texts: Vec<StringViewBuilder>,
+    /// The line of each row so far.
+    lines: Vec<u64>,
+    unquoted: Vec<u8>,
+}
+
+impl Decoder {
+    /// Records have all of `columns`, and batches those at `positions`.
+    pub fn new(csv: Csv, columns: &Schema, positions: &[usize], cast: Cast) -> Result<Self> {
+        let output = Arc::new(columns.project(positions).map_err(Error::internal)?);
+        let rules = output.fields().iter().map(|column| Rules::of(column)).collect();
+        let bare = |it: &FieldRef| Field::new(it.name(), it.data_type().clone(), it.is_nullable());
+        let output = Arc::new(Schema::new(output.fields().iter().map(bare).collect::<Vec<_>>()));
+        let width = columns.fields().len();
+        let places = (0..width).map(|field| positions.iter().position(|&at| at == field)).collect();
+        let texts = positions.iter().map(|_| StringViewBuilder::new()).collect();
+        let (positions, (absent, lines, unquoted)) = (positions.to_vec(), Default::default());
+        Ok(Self { csv, cast, output, rules, positions, places, absent, texts, lines, unquoted })
+    }
+
+    /// The records that follow are of a file with this header. A part that begins with it need not say.
+    pub fn begin(&mut self, header: &[String], file: &File) -> Result<()> {
+        if !self.csv.names.is_empty() {
+            let place =
+                |column: Option<usize>| self.positions.iter().position(|&at| Some(at) == column);
+            self.places =
+                places_in(header, &self.csv.names, file)?.into_iter().map(place).collect();
+            let absent = (0..self.texts.len()).filter(|&it| !self.places.contains(&Some(it)));
+            let given = |name: &str| file.constants.iter().find(|it| it.0 == name)?.1.clone();
+            self.absent = absent.map(|it| (it, given(self.output.field(it).name()))).collect();
+        }
+        Ok(())
+    }
+
+    pub fn rows(&self) -> usize {
+        self.lines.len()
+    }
+
+    /// The header is no row, and nor is an empty line unless it can be a lone NULL.
+    pub fn push(&mut self, record: &Record, file: &File) -> Result<()> {
+        if self.csv.header && record.position == 0 {
+            return self.begin(&names_in(record, &self.csv, file)?, file);
+        }
+        check_bytes(record, &self.csv, file)?;
+        let Self { csv, output, places, absent, texts, unquoted, .. } = self;
+        if record.text.is_empty() && places.len() > 1 {
+            return Ok(());
+        }
+        absent.iter().for_each(|(place, given)| texts[*place].append_option(given.as_ref()));
+        let (mut fields, mut is_text) = (0, true);
+        let has_stray_quote = for_each_field(record.text, csv, unquoted, |value| {
+            if let Some(&Some(place)) = places.get(fields) {
+                let keeps_spaces = matches!(
+                    output.field(place).data_type(),
+                    DataType::Utf8View | DataType::BinaryView
+                );
+                let value = value.map(|it| if keeps_spaces { it } else { it.trim_ascii() });
+                let value = value.map(str::from_utf8).transpose();
+                is_text &= value.is_ok();
+                texts[place].append_option(value.unwrap_or_default());
+            }
+            fields += 1;
+        });
+        self.lines.push(record.line);
+        if has_stray_quote && self.csv.quotes_whole_fields {
+            let what = "a quote stands in the middle of a field";
+            return Err(bad_line(SqlState::BAD_COPY_FILE_FORMAT, file, record.line, what)
+                .with_hint(
+                    "If the file escapes quotes as Spark does, add OPTIONS ('escape' '\\'). \
+                 If it quotes nothing, give as 'quote' a character that it lacks.",
+                ));
+        }
+        let what = match (fields, self.places.len()) {
+            (found, wanted) if found != wanted => {
+                format!("expected {wanted} fields, found {found}")
+            }
+            _ if !is_text => "the text is not UTF-8".to_owned(),
+            _ => return Ok(()),
+        };
+        Err(bad_line(SqlState::BAD_COPY_FILE_FORMAT, file, record.line, &what))
+    }
+
+    /// The rows since the last call.
+    pub fn finish(&mut self, file: &File) -> Result<RecordBatch> {
+        let lines = std::mem::take(&mut self.lines);
+        let columns = self.texts.iter_mut().zip(self.output.fields()).map(|(texts, column)| {
+            let texts = texts.finish();
+            let is_changed = |text: Option<&str>| text.is_some_and(|it| !keeps(column.data_type(), it));
+            if self.csv.is_inferred && let Some(row) = texts.iter().position(is_changed) {
+                return Err(unfit(texts.value(row), column, file, lines[row]).with_hint(
+                    "The type was inferred from other rows. Declare the columns in CREATE EXTERNAL TABLE.",
+                ));
+            }
+            convert(&texts, column, self.cast).map_err(|cause| {
+                let fails = |row: &usize| convert(&texts.slice(*row, 1), column, self.cast).is_err();
+                let row = (0..lines.len()).find(fails);
+                row.map_or(cause, |row| unfit(texts.value(row), column, file, lines[row]))
+            })
+        });
+        let columns: Vec<_> = columns.collect::<Result<_>>()?;
+        let columns = columns.into_iter().zip(&self.rules).zip(self.output.fields());
+        let columns =
+            columns.map(|((it, rules), column)| rules.apply(it, column.name(), &file.location));
+        let columns = columns.collect::<Result<_>>()?;
+        batch_of(self.output.clone(), columns, lines.len()).map_err(Error::internal)
+    }
+}
+
+/// The fields of a header.
+pub fn names_in(record: &Record, csv: &Csv, file: &File) -> Result<Vec<String>> {
+    check_bytes(record, csv, file)?;
+    let (mut names, mut fields) = (Vec::new(), 0);
+    for_each_field(record.text, csv, &mut Vec::new(), |name| {
+        fields += 1;
+        if fields <= MOST_FIELDS {
+            names.push(String::from_utf8_lossy(name.unwrap_or(csv.null.as_bytes())).into_owned());
+        }
+    });
+    if fields > MOST_FIELDS {
+        let what = format!("it has {fields} fields, and a table at most {MOST_FIELDS} columns");
+        return Err(bad_line(SqlState::PROGRAM_LIMIT_EXCEEDED, file, 1, &what));
+    }
+    Ok(names)
+}
+
+/// As in PostgreSQL, no text has a NUL. A carriage return outside quotes may have been meant to end
+/// a row.
+fn check_bytes(record: &Record, csv: &Csv, file: &File) -> Result<()> {
+    let (mut rest, refuse) =
+        (record.text, |state, what| Err(bad_line(state, file, record.line, what)));
+    if memchr2(b'\r', 0, rest).is_none() {
+        return Ok(());
+    } else if memchr(0, rest).is_some() {
+        return refuse(SqlState::BAD_COPY_FILE_FORMAT, "the text has a NUL byte, or is not UTF-8");
+    }
+    while let Some(at) = memchr2(b'\r', csv.quote, rest) {
+        if rest[at] == b'\r' {
+            let what = "lines must end in a line feed, and not in a carriage return alone";
+            return refuse(SqlState::BAD_COPY_FILE_FORMAT, what);
+        }
+        rest = &rest[at + 1..];
+        rest = closing_quote(rest, csv).map_or(&[], |length| &rest[length + 1..]);
+    }
+    Ok(())
+}
+
+/// For each field of a file with this `header`, its position among the table's `names` if it has one.
+///
+/// A file may lack some columns, or have others. One that does both has more likely renamed a
+/// column or lost its header, and is refused.
+pub fn places_in(header: &[String], names: &[String], file: &File) -> Result<Vec<Option<usize>>> {
+    if header == names {
+        return Ok((0..names.len()).map(Some).collect());
+    }
+    let places: Vec<_> = header.iter().map(|own| names.iter().position(|it| it == own)).collect();
+    let count = |among: &[String], name: &String| among.iter().filter(|it| *it == name).count();
+    let twice = names.iter().find(|it| count(header, it) > 1 || count(names, it) > 1);
+    let missing = names.iter().find(|name| !header.contains(name));
+    let what = match (twice, missing, header.iter().find(|own| !names.contains(own))) {
+        (Some(name), ..) => format!("the name \"{name}\" is ambiguous"),
+        (_, Some(missing), Some(other)) => {
+            let other: String = other.chars().take(SHOWN_CHARS).collect();
+            format!("the header lacks \"{missing}\", and has the unknown \"{other}\"")
+        }
+        _ => return Ok(places),
+    };
+    Err(bad_line(SqlState::BAD_COPY_FILE_FORMAT, file, 1, &what)
+        .with_hint("Columns are matched by the names in each file's first line."))
+}
+
+/// Shows `visit` the value of each field of a whole `record`. `unquoted` is room to work in.
+///
+/// Returns whether any field is quoted only in part, apart from spaces around it.
+pub fn for_each_field(
+    mut record: &[u8],
+    csv: &Csv,
+    unquoted: &mut Vec<u8>,
+    mut visit: impl FnMut(Option<&[u8]>),
+) -> bool {
+    let mut has_stray_quote = false;
+    loop {
+        let mut was_quoted = false;
+        unquoted.clear();
+        let end = loop {
+            let end = memchr2(csv.delimiter, csv.quote, record).unwrap_or(record.len());
+            if record.get(end) != Some(&csv.quote) {
+                break end;
+            }
+            has_stray_quote |= was_quoted || !record[..end].trim_ascii().is_empty();
+            was_quoted = true;
+            unquoted.extend_from_slice(&record[..end]);
+            record = &record[end + 1..];
+            let length = closing_quote(record, csv).unwrap_or(record.len());
+            unescape(&record[..length], csv, unquoted);
+            record = record.get(length + 1..).unwrap_or_default();
+        };
+        if was_quoted {
+            has_stray_quote |= !record[..end].trim_ascii().is_empty();
+            unquoted.extend_from_slice(&record[..end]);
+            visit(Some(unquoted));
+        } else {
+            visit(Some(&record[..end]).filter(|text| *text != csv.null.as_bytes()));
+        }
+        let Some(rest) = record.get(end + 1..) else { return has_stray_quote };
+        record = rest;
+    }
+}
+
+fn unescape(mut quoted: &[u8], csv: &Csv, into: &mut Vec<u8>) {
+    while let Some(at) = memchr(csv.escape, quoted) {
+        let skipped = usize::from(is_escape(&quoted[at..], csv));
+        into.extend_from_slice(&quoted[..at]);
+        into.push(quoted[at + skipped]);
+        quoted = &quoted[at + skipped + 1..];
+    }
+    into.extend_from_slice(quoted);
+}
+
+fn convert(texts: &StringViewArray, column: &Field, cast: Cast) -> Result<ArrayRef> {
+    cast(&(Arc::new(texts.clone()) as ArrayRef), column.data_type()).map_err(Error::internal)
+}
+
+fn unfit(text: &str, column: &Field, file: &File, line: u64) -> Error {
+    let shown: String = text.chars().take(SHOWN_CHARS).collect();
+    let what = format!("\"{shown}\" is not a value for column \"{}\"", column.name());
+    let error = bad_line(SqlState::INVALID_TEXT_REPRESENTATION, file, line, &what)
+        .with_detail(format!("Its type is {}.", column.data_type()));
+    match line {
+        1 => error.with_hint("If the first line names the columns, add the option HEADER."),
+        _ => error,
+    }
+}

@@ -1,0 +1,9 @@
+//! Reads and writes Parquet and CSV, in folders and in buckets.
+
+pub mod csv;
+pub mod footer;
+pub mod intervals;
+pub mod scan;
+pub mod storage;
+pub mod thrift;
+pub mod write;

@@ -1,0 +1,145 @@
+//! Reads a row group that has too many columns for a page of each to be in memory at once.
+//!
+//! One column after another is decoded to a spill file, in batches of the same rows. The batches
+//! are then read side by side, which takes only one batch's memory, and go to the row filter.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use bytes::{Buf, Bytes};
+use datafusion::common::{Result, internal_datafusion_err, internal_err};
+
+use super::Shape;
+use super::columns::Columns;
+use super::files::OpenFile;
+use super::prune::Wanted;
+use super::row_filter::RowFilter;
+use super::row_group::Progress;
+use super::stored_form::expand;
+use pivotwell_operators::join::shed_strings;
+use pivotwell_runtime::batch::{batch_of, change_deeply};
+use pivotwell_runtime::disk::SeekableSpill;
+
+pub(super) struct StagedScan {
+    wanted: Wanted,
+    unstaged: Vec<usize>,
+    staging: Option<Staging>,
+    /// Each field that has been begun, and where in the file its batches start.
+    starts: Vec<(usize, u64)>,
+    file: Arc<SeekableSpill>,
+    file_bytes: u64,
+    /// One for each of `starts`, once all are in the file.
+    readers: Vec<StreamReader<Cursor>>,
+    unread_rows: usize,
+}
+
+/// The field that is being decoded.
+struct Staging {
+    field: usize,
+    schema: SchemaRef,
+    column: Columns,
+    encoder: StreamWriter<Vec<u8>>,
+}
+
+impl StagedScan {
+    pub fn new(wanted: Wanted, fields: Vec<usize>, shape: &Shape) -> Result<Self> {
+        Ok(Self {
+            unread_rows: wanted.rows.row_count(),
+            wanted,
+            unstaged: fields,
+            staging: None,
+            starts: Vec::new(),
+            file: Arc::new(SeekableSpill::new(&shape.disk, "a wide row group")?),
+            file_bytes: 0,
+            readers: Vec::new(),
+        })
+    }
+
+    pub fn step(
+        &mut self,
+        file: &OpenFile,
+        shape: &Shape,
+        row_filter: &RowFilter,
+    ) -> Result<Progress> {
+        if self.unread_rows == 0 {
+            return Ok(Progress::Done);
+        }
+        if let Some(staging) = self.staging.take() {
+            self.stage_a_batch(staging, file, shape)?;
+        } else if let Some(field) = self.unstaged.pop() {
+            let (row_group, rows) = (self.wanted.row_group, self.wanted.rows.clone());
+            let column = Columns::new(file, row_group, rows, &[field], shape)?;
+            let schema = Arc::new(shape.scan.fields.project(&[field])?);
+            let encoder = StreamWriter::try_new(Vec::new(), &schema)?;
+            self.starts.push((field, self.file_bytes));
+            self.staging = Some(Staging { field, schema, column, encoder });
+        } else {
+            return self.sift_a_batch(shape, row_filter);
+        }
+        Ok(Progress::Working)
+    }
+
+    fn stage_a_batch(&mut self, mut own: Staging, file: &OpenFile, shape: &Shape) -> Result<()> {
+        let (mut columns, rows) = own.column.next(file, shape)?;
+        let values = columns[own.field].take().ok_or_else(lost)?;
+        let values = expand(&values, own.schema.field(0).data_type())?;
+        // A view would take its whole page to disk with it.
+        let values = change_deeply(&values, &|it| Ok::<_, ArrowError>(shed_strings(it, 1.1)))?;
+        own.encoder.write(&batch_of(own.schema.clone(), vec![values], rows)?)?;
+
+        let encoded = std::mem::take(own.encoder.get_mut());
+        let Some(spill) = Arc::get_mut(&mut self.file) else {
+            return internal_err!("a scan reads its spill file before it is complete");
+        };
+        spill.write_all(&encoded)?;
+        spill.flush()?;
+        self.file_bytes += encoded.len() as u64;
+        self.staging = (own.column.remaining > 0).then_some(own);
+        Ok(())
+    }
+
+    fn sift_a_batch(&mut self, shape: &Shape, row_filter: &RowFilter) -> Result<Progress> {
+        for &(_, position) in &self.starts[self.readers.len()..] {
+            let cursor = Cursor { file: self.file.clone(), position, block: Bytes::new() };
+            self.readers.push(StreamReader::try_new(cursor, None)?);
+        }
+        let rows = self.unread_rows.min(shape.batch_rows);
+        self.unread_rows -= rows;
+        let mut columns: Vec<Option<ArrayRef>> = vec![None; shape.scan.fields.fields().len()];
+        for (&(field, _), reader) in self.starts.iter().zip(&mut self.readers) {
+            let batch = reader.next().transpose()?.filter(|batch| batch.num_rows() == rows);
+            columns[field] = Some(batch.ok_or_else(lost)?.column(0).clone());
+        }
+        let (batch, _) =
+            row_filter.sift(columns, rows)?.finish(&shape.scan.output, &shape.output)?;
+        Ok(Progress::of(batch))
+    }
+}
+
+fn lost() -> datafusion::common::DataFusionError {
+    internal_datafusion_err!("a scan lost its place")
+}
+
+struct Cursor {
+    file: Arc<SeekableSpill>,
+    /// Of the first byte after `block`.
+    position: u64,
+    block: Bytes,
+}
+
+impl Read for Cursor {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.block.is_empty() && !buffer.is_empty() {
+            self.block = self.file.read_at(self.position)?;
+            self.position += self.block.len() as u64;
+        }
+        let count = self.block.len().min(buffer.len());
+        self.block.copy_to_slice(&mut buffer[..count]);
+        Ok(count)
+    }
+}

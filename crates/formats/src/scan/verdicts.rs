@@ -1,0 +1,44 @@
+//! What a filter of one column says of each value in a dictionary, so that rows need only look it up.
+
+use arrow::array::{Array, ArrayRef, UInt32Array, new_null_array};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::DataType;
+use datafusion::common::Result;
+
+use super::stored_form::expand;
+use pivotwell_runtime::bits::where_true;
+
+pub(super) struct Verdicts {
+    by_code: Vec<bool>,
+    /// Set if it is the same for every code.
+    unanimous: Option<bool>,
+    of_null: bool,
+}
+
+impl Verdicts {
+    /// `None` if `test` fails, since no row need have the value that it failed on.
+    pub fn new(
+        dictionary: &ArrayRef,
+        data_type: &DataType,
+        test: impl Fn(ArrayRef) -> Result<BooleanBuffer>,
+    ) -> Option<Self> {
+        let passing = test(expand(dictionary, data_type).ok()?).ok()?;
+        let of_null = test(new_null_array(data_type, 1)).ok()?.value(0);
+        let count = passing.count_set_bits();
+        let unanimous = (count == 0 || count == passing.len()).then_some(count > 0);
+        Some(Self { by_code: passing.iter().collect(), unanimous, of_null })
+    }
+
+    pub fn look_up(&self, codes: &UInt32Array) -> BooleanBuffer {
+        let passing = match self.unanimous {
+            Some(true) => BooleanBuffer::new_set(codes.len()),
+            Some(false) => BooleanBuffer::new_unset(codes.len()),
+            None => where_true(codes.values(), |code| self.by_code[code as usize]),
+        };
+        match codes.nulls() {
+            None => passing,
+            Some(nulls) if self.of_null => &passing | &!nulls.inner(),
+            Some(nulls) => &passing & nulls.inner(),
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! The flags that say how clients come in.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use pivotwell_coordinator::listener::ListenerConfig;
+use pivotwell_formats::storage::own_files;
+
+const MAX_CONNECTIONS: usize = 10_000;
+
+#[derive(Args)]
+pub struct ListenerFlags {
+    // Clients' TLS is off by default. It gains secrecy, and clients on other machines. What it
+    // costs them was not measured. It is off because only the operator can supply a certificate
+    // that clients trust. Turn it on for any client beyond loopback. See journal/client-protocol.md
+    // and journal/logins.md.
+    /// The certificate that clients are shown, in PEM. Without it, they connect on loopback only.
+    #[arg(long, env = "PIVOTWELL_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// Its key.
+    #[arg(long, env = "PIVOTWELL_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+    /// A file with the password of the administrator `admin`, who is created or reset to match.
+    #[arg(long, env = "PIVOTWELL_ADMIN_PASSWORD_FILE", value_name = "FILE")]
+    admin_password_file: Option<PathBuf>,
+    /// How many clients may be logged in at once, with PostgreSQL and Flight SQL together.
+    #[arg(long, env = "PIVOTWELL_MAX_CONNECTIONS", value_name = "COUNT")]
+    #[arg(default_value_t = MAX_CONNECTIONS)]
+    max_connections: usize,
+}
+
+impl Default for ListenerFlags {
+    fn default() -> Self {
+        let (tls_certificate, tls_key, admin_password_file) = Default::default();
+        Self { tls_certificate, tls_key, admin_password_file, max_connections: MAX_CONNECTIONS }
+    }
+}
+
+impl ListenerFlags {
+    /// As a coordinator's command names them.
+    pub fn spelled_out(&self) -> Result<Vec<(&str, String)>> {
+        let mut flags = vec![("--max-connections", self.max_connections.to_string())];
+        for (flag, file) in [
+            ("--tls-certificate", &self.tls_certificate),
+            ("--tls-key", &self.tls_key),
+            ("--admin-password-file", &self.admin_password_file),
+        ] {
+            let file = file.as_ref().map(std::path::absolute).transpose()?;
+            flags.extend(file.map(|file| (flag, file.display().to_string())));
+        }
+        Ok(flags)
+    }
+
+    pub fn config(self) -> Result<ListenerConfig> {
+        let files = [&self.tls_certificate, &self.tls_key, &self.admin_password_file];
+        own_files::reserve(files.into_iter().flatten().cloned());
+        let tls = self.tls_certificate.zip(self.tls_key);
+        let admin_password = self.admin_password_file.as_deref().map(read_password).transpose()?;
+        Ok(ListenerConfig { tls, admin_password, max_connections: self.max_connections })
+    }
+}
+
+/// The file's first line.
+pub fn read_password(file: &Path) -> Result<String> {
+    let text = std::fs::read_to_string(file);
+    let text = text.with_context(|| format!("could not read {}", file.display()))?;
+    Ok(text.lines().next().unwrap_or_default().to_owned())
+}

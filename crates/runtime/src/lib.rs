@@ -1,0 +1,12 @@
+//! What every operator needs: batches, hashing, spill files, yielding and failures.
+
+pub mod batch;
+pub mod bits;
+pub mod disk;
+pub mod exec;
+pub mod failure;
+pub mod hash;
+pub mod numerics;
+pub mod pace;
+pub mod sketch;
+pub mod zones;

@@ -1,0 +1,431 @@
+//! A session, shared by the calls of its connection.
+//!
+//! Statements start one at a time, and any number of their answers may then be read at once. So
+//! each statement has an [`Interrupt`] of its own.
+
+use std::collections::{HashMap, HashSet};
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use pivotwell_protocol::{Error, Identity, QueryId, Result, Rows, SqlState};
+use pivotwell_sql::tables::Tables;
+use tokio::sync::OwnedMutexGuard;
+
+use super::Server;
+use super::contract::{Progress, ResultId, malformed};
+use super::pass::{Carried, Record};
+use super::results::Delivery;
+use pivotwell_coordinator::listener::Seat;
+use pivotwell_coordinator::session::{
+    Account, Activity, ArrowNumeric, Done, Interrupt, LatestQuery, Outcome, Parameter, Session,
+    Statement, lost_transaction,
+};
+
+pub struct FlightSession {
+    /// As it was at the login.
+    pub identity: Identity,
+    pub activity: Arc<Activity>,
+    pub account: Arc<Account>,
+    server: Server,
+    session: Arc<tokio::sync::Mutex<Session>>,
+    /// What other calls ask of the session while a statement holds it.
+    latest: Mutex<(Interrupt, LatestQuery)>,
+    /// Names its transactions to clients, and so tells them from those of a session that is gone.
+    id: u64,
+    /// As the last call left them.
+    left: Mutex<(Carried, Tables, ArrowNumeric)>,
+    record: tokio::sync::Mutex<Record>,
+    /// The value that each variable last had in a header.
+    headers: Mutex<HashMap<String, String>>,
+    /// The tokens that have been found good on this connection.
+    tokens: Mutex<HashSet<String>>,
+    _seat: Seat,
+}
+
+/// The session, while one call has it.
+pub struct Turn {
+    session: OwnedMutexGuard<Session>,
+    flight_session: Arc<FlightSession>,
+}
+
+impl Deref for Turn {
+    type Target = Session;
+
+    fn deref(&self) -> &Session {
+        &self.session
+    }
+}
+
+impl DerefMut for Turn {
+    fn deref_mut(&mut self) -> &mut Session {
+        &mut self.session
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *self.flight_session.left.lock() = (
+            Carried::of(self, self.flight_session.id),
+            self.tables().clone(),
+            self.arrow_numeric(),
+        );
+    }
+}
+
+impl FlightSession {
+    /// `carried` is what the client had in an earlier session.
+    pub fn new(
+        server: &Server,
+        identity: Identity,
+        at_startup: Vec<(String, String)>,
+        carried: Carried,
+    ) -> Result<Self> {
+        let engine = &server.engine;
+        let _seat = engine.listeners.seat(&identity)?;
+        // A setting hides the header that this session begins with, unless that is a new one.
+        let obeyed = at_startup.iter().filter(|(name, _)| !carried.has_setting(name));
+        let headers = Mutex::new(obeyed.chain(&carried.headers).cloned().collect());
+        let mut session = Session::new(engine.clone(), identity.clone(), at_startup)?;
+        let id = carried.transaction.as_ref().map_or_else(rand::random, |(id, _)| *id);
+        let record = Record::new(carried.clone()).into();
+        carried.restore(&mut session)?;
+        let left = Mutex::new((
+            Carried::of(&session, id),
+            session.tables().clone(),
+            session.arrow_numeric(),
+        ));
+        let account = session.account().clone();
+        let (activity, session) = (session.activity().clone(), Arc::new(session.into()));
+        engine.metrics.connections.inc();
+        Ok(Self {
+            identity,
+            activity,
+            account,
+            server: server.clone(),
+            session,
+            latest: Mutex::default(),
+            id,
+            left,
+            record,
+            headers,
+            tokens: Mutex::default(),
+            _seat,
+        })
+    }
+
+    /// Sets the variables whose headers are new or have changed. Clients repeat their headers with
+    /// every call, and that does not undo a `SET`.
+    pub async fn obey(self: &Arc<Self>, mut headers: Vec<(String, String)>) -> Result<()> {
+        headers.retain(|(name, value)| self.headers.lock().get(name) != Some(value));
+        for (name, value) in headers {
+            self.with_session(|session| session.set_for_good(&name, Some(value.clone()))).await?;
+            self.headers.lock().insert(name, value);
+        }
+        Ok(())
+    }
+
+    pub fn remember(&self, token: &str) {
+        self.tokens.lock().insert(token.into());
+    }
+
+    pub fn was_shown(&self, token: &str) -> bool {
+        self.tokens.lock().contains(token)
+    }
+
+    /// The pass for the reply to a call that has just been served.
+    pub async fn carried(self: &Arc<Self>, may_be_missed: bool) -> Result<Carried> {
+        let mut record = self.record.lock().await;
+        let (mut now, catalog) = (self.left.lock().0.clone(), self.server.engine.catalog());
+        let headers = self.headers.lock().clone();
+        now.headers = headers.into_iter().filter(|(name, _)| now.has_setting(name)).collect();
+        let is_in_block = now.transaction.is_some();
+        match record.update(now, may_be_missed, catalog, &self.identity.name).await {
+            Err(error) if is_in_block => self.failing(Err(error)).await,
+            Err(error) => {
+                let message = "the statement has run, but the session's new state was not recorded";
+                Err(Error::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message)
+                    .with_detail(error.to_string()))
+            }
+            carried => carried,
+        }
+    }
+
+    /// With the changes of its open transaction.
+    pub fn tables(&self) -> Tables {
+        self.left.lock().1.clone()
+    }
+
+    pub fn arrow_numeric(&self) -> ArrowNumeric {
+        self.left.lock().2
+    }
+
+    pub fn transaction_id(&self) -> String {
+        format!("{:016x}", self.id)
+    }
+
+    /// Fails if a call names a transaction that another session began.
+    pub fn check_transaction(&self, named: Option<&[u8]>) -> Result<()> {
+        match named.is_none_or(|it| it.is_empty() || it == self.transaction_id().as_bytes()) {
+            true => Ok(()),
+            false => Err(lost_transaction()),
+        }
+    }
+
+    async fn turn(self: &Arc<Self>) -> Turn {
+        let mut session = self.session.clone().lock_owned().await;
+        session.settle_settings();
+        Turn { session, flight_session: self.clone() }
+    }
+
+    pub async fn with_session<T>(self: &Arc<Self>, change: impl FnOnce(&mut Session) -> T) -> T {
+        change(&mut *self.turn().await)
+    }
+
+    /// An error that the client is told of fails its transaction.
+    pub async fn failing<T>(self: &Arc<Self>, outcome: Result<T>) -> Result<T> {
+        if outcome.is_err() {
+            self.fail().await;
+        }
+        outcome
+    }
+
+    pub async fn fail(self: &Arc<Self>) {
+        self.turn().await.fail().await;
+    }
+
+    /// For a client that shows no pass. It could lose its session unawares, and go on without it.
+    pub async fn check_stateless(self: &Arc<Self>, sql: &str) -> Result<()> {
+        let statements = self.turn().await.parse_with_marks(sql).await?;
+        if !Statement::are_for_later_calls(&statements) {
+            return Ok(());
+        }
+        Err(Error::unsupported("BEGIN or SET from a driver that shows no pass").with_hint(
+            "Connect with a user name, since drivers then return the authorization header.",
+        ))
+    }
+
+    /// Runs `work` as a new statement. A caller that goes away cancels it, and it still ends in
+    /// order.
+    pub async fn as_statement<T, Work>(
+        self: &Arc<Self>,
+        work: impl FnOnce(Turn) -> Work,
+    ) -> Result<(T, Interrupt)>
+    where
+        T: Send + 'static,
+        Work: Future<Output = Result<T>> + Send + 'static,
+    {
+        let mut session = self.turn().await;
+        if self.server.engine.peers.has_others() {
+            session.make_resumable();
+        }
+        let (interrupt, query) = session.begin_apart();
+        *self.latest.lock() = (interrupt.clone(), query);
+        let (unwanted, work) = (self.server.shutdown.child_token(), work(session));
+        let _wanted = unwanted.clone().drop_guard();
+        let shutdown = self.server.shutdown.clone();
+        let running = self.server.results.tasks.spawn(async move {
+            let mut work = std::pin::pin!(work);
+            if let Some(outcome) = unwanted.run_until_cancelled(&mut work).await {
+                return outcome
+                    .inspect_err(|_| interrupt.end())
+                    .map(|outcome| (outcome, interrupt));
+            }
+            // A client may try again elsewhere after a shutdown, and never after a cancellation.
+            match shutdown.is_cancelled() {
+                true => interrupt.close(Error::shutting_down()),
+                false => interrupt.cancel(),
+            }
+            work.await.map(|outcome| (outcome, interrupt))
+        });
+        running.await.map_err(Error::internal)?
+    }
+
+    /// Runs each statement of `sql`. The outcome is the last one's.
+    pub async fn run(
+        self: &Arc<Self>,
+        sql: String,
+        parameters: Vec<Parameter>,
+    ) -> Result<(Outcome, Interrupt)> {
+        let work = |mut session: Turn| async move {
+            let running = async {
+                let mut answer = match run_text(&mut session, &sql, parameters, true).await? {
+                    Outcome::Rows(answer) => session.before_commit(answer).await?,
+                    done => return Ok(done),
+                };
+                // It waits for a reader, like a cursor.
+                match session.charge_cursor(0) {
+                    Ok(cursor) => answer.count_as(cursor).await,
+                    Err(error) => {
+                        answer.fail(&error).await;
+                        return Err(error);
+                    }
+                }
+                session.keep_settings_provisional();
+                Ok(Outcome::Rows(answer))
+            };
+            let outcome = running.await;
+            let outcome = end_call(&mut session, outcome).await?;
+            if matches!(outcome, Outcome::Done(_)) {
+                session.end_statement();
+            }
+            Ok(outcome)
+        };
+        self.as_statement(work).await
+    }
+
+    /// Runs `sql` for its effect, once with each list of parameters, and all in one transaction.
+    /// Returns how many rows it touched, if it says.
+    pub async fn update(
+        self: &Arc<Self>,
+        sql: String,
+        mut runs: Vec<Vec<Parameter>>,
+    ) -> Result<Option<i64>> {
+        let work = |mut session: Turn| async move {
+            let running = async {
+                // Where there is nothing to bind, drivers send a batch without rows.
+                if runs.is_empty() && parameters_of(&session.parse_with_marks(&sql).await?) == 0 {
+                    runs.push(Vec::new());
+                }
+                let (mut touched, count) = (Some(0), runs.len());
+                for (number, parameters) in (1..).zip(runs) {
+                    if number > 1 {
+                        next_statement(&session).await?;
+                    }
+                    let outcome = run_text(&mut session, &sql, parameters, number == count).await?;
+                    let tag = finish(outcome).await?;
+                    let rows = tag.rsplit(' ').next().and_then(|count| count.parse::<i64>().ok());
+                    touched = touched.zip(rows).map(|(before, rows)| before + rows);
+                }
+                Ok(touched)
+            };
+            let touched = running.await;
+            end_call(&mut session, touched).await
+        };
+        let (touched, interrupt) = self.as_statement(work).await?;
+        interrupt.end();
+        Ok(touched)
+    }
+
+    /// Takes a query from another coordinator. A caller that goes away does not cancel it, and may
+    /// come for it again.
+    pub async fn resume(&self, query: QueryId, rows: u64) -> Result<Arc<Delivery>> {
+        let (mut session, results) =
+            (self.session.clone().lock_owned().await, self.server.results.clone());
+        let resuming = tokio::spawn(async move {
+            let (interrupt, _) = session.begin_apart();
+            let earlier = results.find(session.identity(), ResultId::Query(query));
+            let is_counted = earlier.is_some_and(|it| it.interrupt.is_running());
+            let resumed = session.resume(query, Rows(rows), is_counted).await;
+            let answer = resumed.inspect_err(|_| interrupt.end())?;
+            Ok(results
+                .add(
+                    session.identity(),
+                    session.meter().clone(),
+                    answer,
+                    interrupt,
+                    rows,
+                    session.arrow_numeric(),
+                )
+                .await)
+        });
+        resuming.await.map_err(Error::internal)?
+    }
+
+    /// Makes an answer that was begun elsewhere this connection's latest statement.
+    pub fn adopt(&self, interrupt: Interrupt, query: LatestQuery) {
+        self.activity.begin_apart(&interrupt);
+        *self.latest.lock() = (interrupt, query);
+    }
+
+    pub fn interrupt(&self) {
+        self.latest.lock().0.cancel();
+    }
+
+    pub async fn progress(&self) -> Result<Progress> {
+        let query = self.latest.lock().1.get();
+        let Some(query) = query else { return Ok(Progress::default()) };
+        let Some(pivots) = self.server.engine.pivots(query).await? else {
+            return Ok(Progress { query: Some(query), ..Progress::default() });
+        };
+        let slices = self.server.engine.driver.progress(query);
+        let (slices_done, slices_known) =
+            slices.map_or((0, 0), |it| (it.slices_done, it.slices_known));
+        let waiting_for = self.server.engine.driver.wait(query).map(|wait| wait.to_string());
+        Ok(Progress { query: Some(query), waiting_for, slices_done, slices_known, pivots })
+    }
+}
+
+impl Drop for FlightSession {
+    fn drop(&mut self) {
+        self.server.engine.metrics.connections.dec();
+    }
+}
+
+/// Returns the outcome of the last statement of `sql`, which `is_last` in its call too.
+async fn run_text(
+    session: &mut Session,
+    sql: &str,
+    parameters: Vec<Parameter>,
+    is_last: bool,
+) -> Result<Outcome> {
+    let mut outcome = Outcome::Done(Done { tag: String::new(), releases: Vec::new() });
+    let statements = session.parse_with_marks(sql).await?;
+    let wanted = parameters_of(&statements);
+    if parameters.len() != wanted {
+        let given = parameters.len();
+        return Err(malformed(format!("{given} values were bound to {wanted} parameters")));
+    }
+    for (number, statement) in (1..).zip(&statements) {
+        if number > 1 {
+            session.interrupt().guard(finish(outcome)).await?;
+            next_statement(session).await?;
+        }
+        let is_last = is_last && number == statements.len();
+        let loses_changes =
+            statement.is_commit() && session.has_failed() && session.has_uncommitted_changes();
+        outcome = session.execute(statement, parameters.clone(), is_last).await?;
+        // Flight SQL has no tag by which to say so.
+        if loses_changes {
+            let message = "the transaction had failed, and was rolled back";
+            return Err(Error::new(SqlState::IN_FAILED_TRANSACTION, message));
+        }
+    }
+    Ok(outcome)
+}
+
+fn parameters_of(statements: &[Statement]) -> usize {
+    statements.iter().map(|it| it.parameter_count()).max().unwrap_or(0)
+}
+
+/// Each has the timeout that those before it have left.
+async fn next_statement(session: &Session) -> Result<()> {
+    session.interrupt().guard(async { Ok(()) }).await?;
+    session.end_statement();
+    session.begin_statement();
+    Ok(())
+}
+
+/// Outside a block, a call is one transaction.
+async fn end_call<T>(session: &mut Session, outcome: Result<T>) -> Result<T> {
+    match &outcome {
+        Ok(_) => session.conclude().await?,
+        Err(_) => session.fail().await,
+    }
+    outcome
+}
+
+/// Reads past the rows, if there are any, and returns the tag.
+async fn finish(outcome: Outcome) -> Result<String> {
+    match outcome {
+        Outcome::Done(done) => Ok(done.tag),
+        Outcome::Rows(mut answer) => {
+            let mut rows = 0;
+            while let Some(batch) = answer.next(u64::MAX).await? {
+                rows += batch.num_rows() as u64;
+                tokio::task::consume_budget().await;
+            }
+            Ok(answer.tag(rows))
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Prepared statements. The handle is the statement, with any values that are bound to it, so the
+//! coordinator keeps nothing for one, and every coordinator can run it.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema};
+use arrow_flight::FlightData;
+use arrow_flight::sql::ActionCreatePreparedStatementResult;
+use bytes::Bytes;
+use pivotwell_protocol::{Error, Result, SqlState};
+use prost::Message;
+
+use super::contract::malformed;
+use super::flight_session::{FlightSession, Turn};
+use super::pages::{client_schema, schema_bytes};
+use super::parameters;
+use pivotwell_coordinator::blocking::blocking;
+use pivotwell_coordinator::memory::bounded;
+use pivotwell_coordinator::session::{Description, Parameter};
+
+#[derive(Message)]
+pub struct Prepared {
+    #[prost(string, tag = "1")]
+    pub sql: String,
+    #[prost(message, repeated, tag = "2")]
+    pub values: Vec<FlightData>,
+}
+
+impl Prepared {
+    pub fn new(sql: &str) -> Self {
+        Self { sql: sql.into(), values: Vec::new() }
+    }
+
+    pub fn of_handle(handle: Bytes) -> Result<Self> {
+        Self::decode(handle).map_err(malformed)
+    }
+
+    pub fn handle(&self) -> Bytes {
+        self.encode_to_vec().into()
+    }
+
+    /// The values for each time that it is to run.
+    pub async fn runs(&self) -> Result<Vec<Vec<Parameter>>> {
+        let values = self.values.clone();
+        let has_batches = values.iter().filter(|it| !it.data_header.is_empty()).count() > 1;
+        if !has_batches {
+            return Ok(vec![Vec::new()]);
+        }
+        blocking(move || bounded(|| parameters::decode(&values))).await
+    }
+
+    /// The values of a statement whose rows are wanted.
+    pub async fn only_run(&self) -> Result<Vec<Parameter>> {
+        let mut runs = self.runs().await?;
+        if runs.len() > 1 {
+            let message = format!("a query takes one row of parameters, not {}", runs.len());
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+                .with_hint("Bind a list, as in WHERE id = ANY($1)."));
+        }
+        Ok(runs.pop().unwrap_or_default())
+    }
+
+    /// Several statements have no description, since each may depend on those before it.
+    pub async fn describe(&self, flight_session: &Arc<FlightSession>) -> Result<Description> {
+        let (sql, bound) = (self.sql.clone(), self.only_run().await?);
+        let work = |session: Turn| async move {
+            let [statement] = &session.parse_with_marks(&sql).await?[..] else {
+                return Ok(Description { parameters: Vec::new(), columns: None });
+            };
+            let mut declared: Vec<_> = bound.into_iter().map(|it| it.data_type).collect();
+            declared.resize(statement.parameter_count(), None);
+            session.describe(statement, declared).await
+        };
+        let (description, interrupt) = flight_session.as_statement(work).await?;
+        interrupt.end();
+        Ok(description)
+    }
+
+    pub async fn created(
+        &self,
+        flight_session: &Arc<FlightSession>,
+    ) -> Result<ActionCreatePreparedStatementResult> {
+        let Description { parameters, columns } = match self.describe(flight_session).await {
+            // The types of the values may yet settle what the text alone leaves open.
+            Err(error)
+                if (self.sql.contains("$1") || self.sql.contains('?'))
+                    && depends_on_types(&error) =>
+            {
+                let prepared_statement_handle = self.handle();
+                return Ok(ActionCreatePreparedStatementResult {
+                    prepared_statement_handle,
+                    ..Default::default()
+                });
+            }
+            described => described?,
+        };
+        let fields = parameters.into_iter().zip(1..);
+        let fields = fields.map(|(kind, number)| Field::new(format!("${number}"), kind, true));
+        let parameters = Schema::new(fields.collect::<Vec<_>>());
+        Ok(ActionCreatePreparedStatementResult {
+            prepared_statement_handle: self.handle(),
+            dataset_schema: schema_bytes(&client_schema(
+                &columns.unwrap_or(no_columns()),
+                flight_session.arrow_numeric(),
+            ))?,
+            parameter_schema: schema_bytes(&client_schema(&parameters, Default::default()))?,
+        })
+    }
+}
+
+pub fn no_columns() -> Arc<Schema> {
+    Arc::new(Schema::empty())
+}
+
+fn depends_on_types(error: &Error) -> bool {
+    [SqlState::DATATYPE_MISMATCH, SqlState::UNDEFINED_FUNCTION, SqlState::SYNTAX_OR_ACCESS_RULE]
+        .contains(&error.state)
+}

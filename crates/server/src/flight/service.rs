@@ -1,0 +1,391 @@
+//! The calls of Flight, for a client that has logged in.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use arrow_flight::flight_service_server::FlightService;
+use arrow_flight::sql::{Any, Command, DoPutPreparedStatementResult, DoPutUpdateResult};
+use arrow_flight::{
+    Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightEndpoint, FlightInfo,
+    HandshakeRequest, HandshakeResponse, PollInfo, PutResult, SchemaResult, Ticket,
+};
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use pivotwell_protocol::{Error, Result, SqlState};
+use prost::Message;
+use tonic::{Request, Response, Status, Streaming};
+
+use super::actions::ACTIONS;
+use super::contract::{Position, ResultId, malformed, status};
+use super::flight_session::FlightSession;
+use super::pages::{client_schema, message, schema_bytes, schema_message};
+use super::prepared::{Prepared, no_columns};
+use super::results::{Confirmations, Delivery};
+use super::{Server, metadata, parameters};
+use pivotwell_coordinator::listener::{Peer, is_local};
+use pivotwell_coordinator::session::{LatestQuery, Outcome, Parameter};
+
+/// How long a poll waits for the first rows before it answers with the progress.
+const POLL_WAIT: Duration = Duration::from_secs(1);
+
+pub struct Service {
+    pub peer: Peer,
+    /// Whether the call has shown one.
+    pub has_pass: bool,
+    /// Set if it runs a prepared statement. Not every driver takes the pass of the reply.
+    pub is_prepared: Arc<AtomicBool>,
+    /// The address that the client called.
+    pub reached_as: String,
+    pub server: Server,
+    pub flight_session: Arc<FlightSession>,
+}
+
+type Messages<T> = BoxStream<'static, Result<T, Status>>;
+type Reply<T> = Result<Response<T>, Status>;
+
+enum Started {
+    Rows(Arc<Delivery>),
+    /// Nothing runs, and there is no more to say.
+    Complete(Box<FlightInfo>),
+}
+
+/// What a `DoPut` has brought.
+enum Put {
+    Bound(Prepared),
+    Update(String, Vec<Vec<Parameter>>),
+}
+
+impl Service {
+    async fn start(&self, descriptor: &FlightDescriptor) -> Result<Started> {
+        let command = command(descriptor.cmd.clone())?;
+        let complete = |schema, endpoint| {
+            let info = FlightInfo { schema, endpoint, ..described(descriptor) };
+            Ok(Started::Complete(Box::new(info)))
+        };
+        if let Command::TicketStatementQuery(_) = command {
+            return self.find(Position::of_ticket(&descriptor.cmd)?).await.map(Started::Rows);
+        }
+        let Some(prepared) = self.statement(&command)? else {
+            let batch = self.browse(command).await?;
+            let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(descriptor.cmd.clone()));
+            return complete(schema_bytes(batch.schema_ref())?, vec![endpoint]);
+        };
+        if let Command::CommandPreparedStatementQuery(_) = command {
+            self.is_prepared.store(true, Relaxed);
+            if !self.has_pass {
+                self.flight_session
+                    .failing(self.flight_session.check_stateless(&prepared.sql).await)
+                    .await?;
+            }
+        }
+        let values = self.flight_session.failing(prepared.only_run().await).await?;
+        match self.flight_session.run(prepared.sql, values).await? {
+            (Outcome::Rows(answer), interrupt) => {
+                let (results, identity) = (&self.server.results, &self.flight_session.identity);
+                Ok(Started::Rows(
+                    results
+                        .add(
+                            identity,
+                            self.flight_session.account.meter.clone(),
+                            answer,
+                            interrupt,
+                            0,
+                            self.flight_session.arrow_numeric(),
+                        )
+                        .await,
+                ))
+            }
+            (Outcome::Done(_), _) => complete(schema_bytes(&no_columns())?, Vec::new()),
+        }
+    }
+
+    /// `None` if the command holds no SQL.
+    fn statement(&self, command: &Command) -> Result<Option<Prepared>> {
+        let written = |sql, transaction: &Option<Bytes>| {
+            self.flight_session
+                .check_transaction(transaction.as_deref())
+                .map(|()| Some(Prepared::new(sql)))
+        };
+        let handle = match command {
+            Command::CommandStatementQuery(it) => return written(&it.query, &it.transaction_id),
+            Command::CommandStatementUpdate(it) => return written(&it.query, &it.transaction_id),
+            Command::CommandPreparedStatementQuery(it) => &it.prepared_statement_handle,
+            Command::CommandPreparedStatementUpdate(it) => &it.prepared_statement_handle,
+            _ => return Ok(None),
+        };
+        Prepared::of_handle(handle.clone()).map(Some)
+    }
+
+    async fn browse(&self, command: Command) -> Result<RecordBatch> {
+        self.server.engine.logins.current(&self.flight_session.identity).await?;
+        metadata::answer(
+            &self.server.engine,
+            &self.flight_session.tables(),
+            &self.flight_session.identity,
+            self.flight_session.arrow_numeric(),
+            command,
+        )
+        .await
+    }
+
+    async fn find(&self, position: Position) -> Result<Arc<Delivery>> {
+        let results = &self.server.results;
+        let mut here = results.find(&self.flight_session.identity, position.result);
+        if let Some(receipts) = here.as_ref().and_then(|delivery| delivery.receipts.as_ref())
+            && receipts.are_outdated().await?
+        {
+            here = None;
+        }
+        let here = here.filter(|delivery| !delivery.is_taken_back(position.rows));
+        let delivery = match (here, position.result) {
+            (Some(delivery), _) => delivery,
+            (None, ResultId::Query(query)) => {
+                self.flight_session.resume(query, position.rows).await?
+            }
+            (None, ResultId::Local(_)) => {
+                let detail = "It was read, was left unread, or was made by another coordinator.";
+                let message = "the ticket's answer is not here";
+                return Err(Error::new(SqlState::INVALID_CURSOR_NAME, message).with_detail(detail));
+            }
+        };
+        let latest = LatestQuery::default();
+        if let ResultId::Query(query) = delivery.id {
+            latest.set(query);
+        }
+        self.flight_session.adopt(delivery.interrupt.clone(), latest);
+        Ok(delivery)
+    }
+
+    fn info(&self, delivery: &Delivery, descriptor: &FlightDescriptor) -> Result<FlightInfo> {
+        let ticket = Position { result: delivery.id, rows: 0 }.ticket();
+        let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(ticket.clone()));
+        let endpoint =
+            self.locations(delivery).into_iter().fold(endpoint, FlightEndpoint::with_location);
+        let schema = schema_bytes(&delivery.schema)?;
+        Ok(FlightInfo {
+            schema,
+            endpoint: vec![endpoint],
+            app_metadata: ticket,
+            ..described(descriptor)
+        })
+    }
+
+    /// Where a driver may try for the rows, in order. With none, it uses its connection. So must a
+    /// client that came through a proxy, since it may reach no coordinator by that one's address.
+    fn locations(&self, delivery: &Delivery) -> Vec<String> {
+        let alive = self.server.engine.peers.alive();
+        let (ResultId::Query(_), [own, _, ..]) = (delivery.id, &alive[..]) else {
+            return Vec::new();
+        };
+        if ![&own.member.flight, &own.member.sql].contains(&&self.reached_as) {
+            return Vec::new();
+        }
+        let scheme = if self.peer.encrypted { "grpc+tls" } else { "grpc+tcp" };
+        // Both ports speak Flight SQL. To a remote client, loopback is its own machine.
+        let leads_there = |address: &&String| is_local(self.peer.ip) || !is_loopback(address);
+        let listeners = alive[1..].iter().map(|other| [&other.member.flight, &other.member.sql]);
+        let others = listeners.filter_map(|listeners| listeners.into_iter().find(leads_there));
+        [&self.reached_as].into_iter().chain(others).map(|at| format!("{scheme}://{at}")).collect()
+    }
+
+    /// Polling ends when the first rows are ready, since the rest is made only as they are read.
+    async fn poll(&self, descriptor: &FlightDescriptor) -> Result<PollInfo> {
+        let delivery = match self.start(descriptor).await? {
+            Started::Complete(info) => return Ok(PollInfo::new().with_info(*info)),
+            Started::Rows(delivery) => delivery,
+        };
+        self.server.results.renew(&delivery);
+        let mut info = self.info(&delivery, descriptor)?;
+        if tokio::time::timeout(POLL_WAIT, delivery.begun.cancelled()).await.is_ok() {
+            return Ok(PollInfo { progress: Some(1.0), ..PollInfo::new().with_info(info) });
+        }
+        info.endpoint.clear();
+        let again = FlightDescriptor::new_cmd(info.app_metadata.clone());
+        let so_far = self.flight_session.progress().await?;
+        let progress = Some(so_far.slices_done as f64 / (so_far.slices_known + 1) as f64);
+        Ok(PollInfo { progress, ..PollInfo::new().with_info(info).with_descriptor(again) })
+    }
+
+    async fn schema(&self, descriptor: FlightDescriptor) -> Result<Bytes> {
+        let command = command(descriptor.cmd)?;
+        let Some(prepared) = self.statement(&command)? else {
+            return schema_bytes(self.browse(command).await?.schema_ref());
+        };
+        let columns = self
+            .flight_session
+            .failing(prepared.describe(&self.flight_session).await)
+            .await?
+            .columns;
+        schema_bytes(&client_schema(
+            &columns.unwrap_or(no_columns()),
+            self.flight_session.arrow_numeric(),
+        ))
+    }
+
+    async fn get(&self, ticket: Bytes) -> Result<Messages<FlightData>> {
+        match command(ticket.clone())? {
+            Command::TicketStatementQuery(_) => self.read(&ticket, None).await,
+            command => {
+                let batch = self.browse(command).await?;
+                Ok(all([schema_message(batch.schema_ref()), message(&batch)?]))
+            }
+        }
+    }
+
+    async fn read(
+        &self,
+        ticket: &[u8],
+        confirmations: Option<Confirmations>,
+    ) -> Result<Messages<FlightData>> {
+        let position = Position::of_ticket(ticket)?;
+        // What an earlier reader has yet to confirm must not count once this one has been let in.
+        let results = &self.server.results;
+        results
+            .find(&self.flight_session.identity, position.result)
+            .inspect(|it| results.renew(it));
+        let delivery = self.find(position).await?;
+        Ok(results.read(delivery, position.rows, confirmations).map_err(status).boxed())
+    }
+
+    async fn put(&self, incoming: Streaming<FlightData>) -> Result<Vec<u8>> {
+        Ok(match self.flight_session.failing(self.receive(incoming).await).await? {
+            Put::Bound(query) => {
+                let prepared_statement_handle = Some(query.handle());
+                DoPutPreparedStatementResult { prepared_statement_handle }.encode_to_vec()
+            }
+            Put::Update(sql, runs) => {
+                let touched = self.flight_session.update(sql, runs).await?;
+                DoPutUpdateResult { record_count: touched.unwrap_or(0) }.encode_to_vec()
+            }
+        })
+    }
+
+    async fn receive(&self, mut incoming: Streaming<FlightData>) -> Result<Put> {
+        let (mut values, mut bytes) = (Vec::new(), 0);
+        while let Some(data) = incoming.message().await.map_err(|it| malformed(it.message()))? {
+            bytes += data.encoded_len() + size_of::<FlightData>();
+            if bytes > parameters::MAX_BYTES {
+                return Err(parameters::too_many());
+            }
+            values.push(data);
+        }
+        let descriptor = values.first_mut().and_then(|first| first.flight_descriptor.take());
+        let command = command(descriptor.ok_or_else(|| malformed("it has no descriptor"))?.cmd)?;
+        let Some(prepared) = self.statement(&command)? else {
+            self.browse(command).await?;
+            return Err(malformed("that command takes no values"));
+        };
+        let prepared = Prepared { values, ..prepared };
+        if let Command::CommandPreparedStatementQuery(_) = command {
+            prepared.only_run().await?;
+            return Ok(Put::Bound(prepared));
+        }
+        if !self.has_pass {
+            self.flight_session.check_stateless(&prepared.sql).await?;
+        }
+        let runs = prepared.runs().await?;
+        Ok(Put::Update(prepared.sql, runs))
+    }
+
+    async fn exchange(&self, mut incoming: Streaming<FlightData>) -> Result<Messages<FlightData>> {
+        let first = incoming.message().await.map_err(|it| malformed(it.message()))?;
+        let descriptor = first.and_then(|first| first.flight_descriptor);
+        let ticket = descriptor.ok_or_else(|| malformed("it has no descriptor"))?.cmd;
+        let unbroken = incoming.take_while(|it| std::future::ready(it.is_ok()));
+        let confirmations = unbroken.filter_map(|data| async {
+            let count = String::from_utf8_lossy(&data.ok()?.app_metadata).parse();
+            Some(count.map_err(malformed))
+        });
+        self.read(&ticket, Some(confirmations.boxed())).await
+    }
+}
+
+#[tonic::async_trait]
+impl FlightService for Service {
+    type DoGetStream = Messages<FlightData>;
+    type HandshakeStream = Messages<HandshakeResponse>;
+    type ListFlightsStream = Messages<FlightInfo>;
+    type DoPutStream = Messages<PutResult>;
+    type DoExchangeStream = Messages<FlightData>;
+    type DoActionStream = Messages<arrow_flight::Result>;
+    type ListActionsStream = Messages<ActionType>;
+
+    /// The pass is in the reply's headers, as in other replies.
+    async fn handshake(
+        &self,
+        _: Request<Streaming<HandshakeRequest>>,
+    ) -> Reply<Self::HandshakeStream> {
+        reply(Ok(all([])))
+    }
+
+    async fn list_flights(&self, _: Request<Criteria>) -> Reply<Self::ListFlightsStream> {
+        reply(Ok(all([])))
+    }
+
+    async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
+        reply(match self.start(request.get_ref()).await.map_err(status)? {
+            Started::Complete(info) => Ok(*info),
+            Started::Rows(delivery) => self.info(&delivery, request.get_ref()),
+        })
+    }
+
+    async fn poll_flight_info(&self, request: Request<FlightDescriptor>) -> Reply<PollInfo> {
+        reply(self.poll(request.get_ref()).await)
+    }
+
+    async fn get_schema(&self, request: Request<FlightDescriptor>) -> Reply<SchemaResult> {
+        reply(self.schema(request.into_inner()).await.map(|schema| SchemaResult { schema }))
+    }
+
+    async fn do_get(&self, request: Request<Ticket>) -> Reply<Self::DoGetStream> {
+        reply(self.get(request.into_inner().ticket).await)
+    }
+
+    async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
+        let outcome = self.put(request.into_inner()).await;
+        reply(outcome.map(|outcome| all([PutResult { app_metadata: outcome.into() }])))
+    }
+
+    async fn do_exchange(
+        &self,
+        request: Request<Streaming<FlightData>>,
+    ) -> Reply<Self::DoExchangeStream> {
+        reply(self.exchange(request.into_inner()).await)
+    }
+
+    async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {
+        reply(self.act(request.into_inner()).await.map(|it| all(it.map(arrow_flight::Result::new))))
+    }
+
+    async fn list_actions(&self, _: Request<Empty>) -> Reply<Self::ListActionsStream> {
+        let action = |(name, does): (&str, &str)| ActionType {
+            r#type: name.into(),
+            description: does.into(),
+        };
+        reply(Ok(all(ACTIONS.map(action))))
+    }
+}
+
+fn is_loopback(address: &str) -> bool {
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+    host.parse().map_or(host.eq_ignore_ascii_case("localhost"), is_local)
+}
+
+fn reply<T>(outcome: Result<T>) -> Reply<T> {
+    outcome.map(Response::new).map_err(status)
+}
+
+fn all<T: Send + 'static>(messages: impl IntoIterator<Item = T>) -> Messages<T> {
+    stream::iter(messages.into_iter().map(Ok).collect::<Vec<_>>()).boxed()
+}
+
+fn command(bytes: Bytes) -> Result<Command> {
+    Command::try_from(Any::decode(bytes).map_err(malformed)?).map_err(malformed)
+}
+
+fn described(descriptor: &FlightDescriptor) -> FlightInfo {
+    FlightInfo::new().with_descriptor(descriptor.clone()).with_ordered(true)
+}

@@ -1,0 +1,251 @@
+//! One connection: who is calling on it.
+//!
+//! A call is authenticated from its headers, before any of its body is read. Replies carry a
+//! pass, which the client shows from then on. The pass [carries](Carried) what a client whose
+//! library reconnects unasked must not lose in silence.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use arrow_flight::flight_service_server::FlightServiceServer;
+use base64::Engine as _;
+use base64::engine::general_purpose::STANDARD_NO_PAD;
+use hyper::body::Incoming;
+use hyper::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use hyper::{Request, Response};
+use parking_lot::Mutex;
+use pivotwell_protocol::{Error, Identity, Result, SqlState};
+use tokio_util::sync::CancellationToken;
+use tonic::body::Body;
+use tonic::codegen::Service as _;
+use tonic::{Code, Status};
+
+use super::Server;
+use super::contract::{BETWEEN_TOKEN_AND_SESSION, SESSION_HEADER, USER_HEADER, malformed, status};
+use super::flight_session::FlightSession;
+use super::incoming::Allowance;
+use super::pass::Carried;
+use super::service::Service;
+use pivotwell_coordinator::listener::Peer;
+use pivotwell_coordinator::logins::Login;
+use pivotwell_coordinator::session::is_variable;
+
+const MAX_REQUEST_BYTES: usize = 16 << 20;
+/// Who a client is that gives no name, while it need not.
+const ANONYMOUS: &str = "pivotwell";
+
+pub struct Visit {
+    server: Server,
+    peer: Peer,
+    flight_session: Mutex<Option<Arc<FlightSession>>>,
+    /// Held while a session is begun.
+    admitting: tokio::sync::Mutex<()>,
+    pub logged_in: CancellationToken,
+}
+
+#[derive(Debug, PartialEq)]
+enum Credentials {
+    None,
+    Password { user: String, password: String },
+    Pass { token: String, carried: Carried },
+}
+
+impl Visit {
+    pub fn new(server: Server, peer: Peer) -> Self {
+        let (flight_session, admitting, logged_in) = Default::default();
+        Self { server, peer, flight_session, admitting, logged_in }
+    }
+
+    pub async fn answer(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+    ) -> Result<Response<Body>, Infallible> {
+        let (flight_session, token) = match self.admit(request.headers()).await {
+            Ok(admitted) => admitted,
+            Err(error) => return Ok(status(error).into_http()),
+        };
+        let allowance = match Allowance::new(flight_session.account.clone()) {
+            Ok(allowance) => allowance,
+            Err(error) => return Ok(status(error).into_http()),
+        };
+        if let Err(error) =
+            flight_session.failing(flight_session.obey(settings_in(request.headers())).await).await
+        {
+            return Ok(status(error).into_http());
+        }
+        let reached_as = request.uri().authority().map(ToString::to_string).unwrap_or_default();
+        let has_pass = matches!(Credentials::read(request.headers()), Ok(Credentials::Pass { .. }));
+        let is_prepared = Arc::new(AtomicBool::new(false));
+        let service = Service {
+            is_prepared: is_prepared.clone(),
+            has_pass,
+            peer: self.peer,
+            reached_as,
+            server: self.server.clone(),
+            flight_session: flight_session.clone(),
+        };
+        let service = FlightServiceServer::new(service);
+        let [is_get, is_put] = ["/DoGet", "/DoPut"].map(|it| request.uri().path().ends_with(it));
+        let request = request.map(|body| allowance.clone().meter(body, MAX_REQUEST_BYTES));
+        let mut response =
+            service.max_decoding_message_size(MAX_REQUEST_BYTES).call(request).await?;
+        // A message that is too long is refused before the service sees it.
+        if Status::from_header_map(response.headers())
+            .is_some_and(|it| it.code() == Code::OutOfRange)
+        {
+            flight_session.fail().await;
+        }
+        if let Err(error) = flight_session.failing(allowance.answered()).await {
+            return Ok(status(error).into_http());
+        }
+        if is_get && has_pass {
+            return Ok(response);
+        }
+        let carried = match flight_session.carried(is_put || is_prepared.load(Relaxed)).await {
+            Ok(carried) => carried,
+            Err(error) => return Ok(status(error).into_http()),
+        };
+        if let Some(pass) = pass(&token, &carried).filter(|_| !(is_put && has_pass)) {
+            response.headers_mut().insert(AUTHORIZATION, pass);
+        }
+        Ok(response)
+    }
+
+    async fn admit(&self, headers: &HeaderMap) -> Result<(Arc<FlightSession>, String)> {
+        let (logins, credentials) = (&self.server.engine.logins, Credentials::read(headers)?);
+        // A session that was terminated is over, and the next call begins another.
+        let present =
+            self.flight_session.lock().clone().filter(|it| !it.activity.terminated.is_cancelled());
+        let is_new = present.is_none();
+        let Login { identity, token } = match (&credentials, present) {
+            (Credentials::Password { user, password }, _) => {
+                logins.check(self.peer, user, password).await?
+            }
+            // As in PostgreSQL, a session outlives a change of password and the first user's making.
+            (Credentials::None, Some(flight_session))
+                if flight_session.identity.account.is_none() =>
+            {
+                Login::without_account(flight_session.identity.clone())
+            }
+            (Credentials::Pass { token, .. }, Some(flight_session))
+                if flight_session.was_shown(token) =>
+            {
+                return Ok((flight_session, token.clone()));
+            }
+            (Credentials::Pass { token, .. }, _) => {
+                Login { identity: logins.redeem(self.peer, token).await?, token: token.clone() }
+            }
+            (Credentials::None, _) if logins.is_open().await? => {
+                let name =
+                    headers.get(USER_HEADER).and_then(|it| str::from_utf8(it.as_bytes()).ok());
+                logins.check(self.peer, name.unwrap_or(ANONYMOUS), "").await?
+            }
+            (Credentials::None, _) => {
+                let message = "a user name and a password are required";
+                return Err(Error::new(SqlState::INVALID_AUTHORIZATION, message));
+            }
+        };
+        if is_new {
+            self.server.engine.await_room_for_a_session(&identity.name).await;
+        }
+        let flight_session = self.flight_session_for(identity, credentials, headers).await?;
+        flight_session.remember(&token);
+        Ok((flight_session, token))
+    }
+
+    /// A connection has one session. Another user's call begins a new one.
+    async fn flight_session_for(
+        &self,
+        identity: Identity,
+        credentials: Credentials,
+        headers: &HeaderMap,
+    ) -> Result<Arc<FlightSession>> {
+        let _alone = self.admitting.lock().await;
+        let is_same = |it: &Identity| (&it.name, it.account) == (&identity.name, identity.account);
+        let earlier = self
+            .flight_session
+            .lock()
+            .clone()
+            .filter(|flight_session| is_same(&flight_session.identity));
+        if let Some(flight_session) =
+            earlier.as_ref().filter(|it| !it.activity.terminated.is_cancelled())
+        {
+            return Ok(flight_session.clone());
+        }
+        let catalog = self.server.engine.catalog();
+        let carried = match (earlier, credentials, headers.get(SESSION_HEADER)) {
+            (Some(terminated), ..) => terminated.carried(false).await?,
+            (_, Credentials::Pass { carried, .. }, _) => {
+                carried.latest(catalog, &identity.name).await?
+            }
+            (.., Some(header)) => (header.to_str().ok().and_then(Carried::decode))
+                .ok_or_else(|| malformed("the session's header is not from a pass"))?,
+            _ => Carried::default(),
+        };
+        let mut present = self.flight_session.lock();
+        // It may hold the last connection that its user may have.
+        present.take_if(|flight_session| flight_session.activity.terminated.is_cancelled());
+        let flight_session =
+            FlightSession::new(&self.server, identity, settings_in(headers), carried)?;
+        self.logged_in.cancel();
+        Ok(present.insert(Arc::new(flight_session)).clone())
+    }
+}
+
+impl Credentials {
+    fn read(headers: &HeaderMap) -> Result<Self> {
+        let Some(header) = headers.get(AUTHORIZATION) else { return Ok(Self::None) };
+        Self::parse(header.to_str().unwrap_or_default())
+            .ok_or_else(|| malformed("the authorization header is neither Basic nor a pass"))
+    }
+
+    fn parse(header: &str) -> Option<Self> {
+        let (scheme, value) = header.split_once(' ')?;
+        if scheme.eq_ignore_ascii_case("basic") {
+            let pair = STANDARD_NO_PAD.decode(value.trim_end_matches('=')).ok()?;
+            let (user, password) = std::str::from_utf8(&pair).ok()?.split_once(':')?;
+            return Some(Self::Password { user: user.into(), password: password.into() });
+        }
+        let (token, carried) = value.split_once(BETWEEN_TOKEN_AND_SESSION)?;
+        let carried = Carried::decode(carried)?;
+        scheme.eq_ignore_ascii_case("bearer").then(|| Self::Pass { token: token.into(), carried })
+    }
+}
+
+fn pass(token: &str, carried: &Carried) -> Option<HeaderValue> {
+    let pass = format!("Bearer {token}{BETWEEN_TOKEN_AND_SESSION}{}", carried.encode());
+    let mut pass = HeaderValue::try_from(pass).ok()?;
+    pass.set_sensitive(true);
+    Some(pass)
+}
+
+/// The headers of a call that are named like variables.
+fn settings_in(headers: &HeaderMap) -> Vec<(String, String)> {
+    let is_setting = |name: &str| name.starts_with("pivotwell.") || is_variable(name);
+    // A driver adds a header's new value to its old ones.
+    let names = headers.keys().filter(|name| is_setting(name.as_str()));
+    let settings = names.filter_map(|name| Some((name, headers.get_all(name).iter().next_back()?)));
+    settings
+        .map(|(name, value)| (name.to_string(), String::from_utf8_lossy(value.as_bytes()).into()))
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pass_carries_its_settings_and_a_password_its_colons() {
+        let settings = vec![("application_name".to_owned(), "a~b".to_owned())];
+        let transaction =
+            Some((7, pivotwell_coordinator::session::Remains::Lost { is_chained: true }));
+        let carried = Carried { settings, transaction, ..Carried::default() };
+        let header = pass("t.1", &carried).unwrap();
+        let read = Credentials::parse(header.to_str().unwrap());
+        assert_eq!(read, Some(Credentials::Pass { token: "t.1".into(), carried }));
+        let (user, password) = ("ada".into(), "a:bc".into());
+        let read = Credentials::parse("Basic YWRhOmE6YmM=");
+        assert_eq!(read, Some(Credentials::Password { user, password }));
+    }
+}

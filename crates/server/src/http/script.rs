@@ -1,0 +1,183 @@
+//! Runs statements for the console, in a session like any client's, with that user's rights.
+//!
+//! The answer is one JSON event a line, and its last is `end` or `error`. A visitor who goes away
+//! cancels the statement. Only the first rows of an answer are sent, and its query is then stopped.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::body::{Body, Bytes, HttpBody};
+use axum::extract::{FromRequest, Request, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use pivotwell_protocol::{Error, Result, SqlState};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::sync::mpsc;
+
+use super::problem::{Problem, Reply};
+use super::visitor::Visitor;
+use super::{Connection, MAX_SCRIPT_BYTES, Site};
+use pivotwell_coordinator::memory::{Held, Meter};
+use pivotwell_coordinator::pg_types::{as_text, postgres_type};
+use pivotwell_coordinator::session::{Answer, Interrupt, Outcome, SMALL_MESSAGE_BYTES, Session};
+
+const MAX_ROWS: u64 = 100_000;
+const MAX_BYTES: usize = 32 << 20;
+const ROWS_AN_EVENT: u64 = 256;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Script {
+    sql: String,
+    /// The most rows that are wanted of each answer.
+    limit: u64,
+}
+
+/// It counts against its user until the socket has taken it.
+struct Line {
+    text: String,
+    _held: Option<Arc<Held>>,
+}
+
+impl From<Value> for Line {
+    fn from(event: Value) -> Self {
+        Self { text: format!("{event}\n"), _held: None }
+    }
+}
+
+impl AsRef<[u8]> for Line {
+    fn as_ref(&self) -> &[u8] {
+        self.text.as_bytes()
+    }
+}
+
+struct Events {
+    lines: mpsc::Sender<Line>,
+    interrupt: Interrupt,
+    meter: Meter,
+}
+
+pub async fn run(
+    State(site): State<Site>,
+    Visitor(identity): Visitor,
+    Extension(Connection { scripts, .. }): Extension<Connection>,
+    request: Request,
+) -> Reply<Response> {
+    site.engine.await_room_for_a_session(&identity.name).await;
+    let seat = site.engine.listeners.seat(&identity)?;
+    let settings = vec![("application_name".into(), "console".into())];
+    let mut session = Session::new(site.engine, identity, settings)?;
+    let length = request.body().size_hint().upper().map_or(MAX_SCRIPT_BYTES, |it| it as usize);
+    let room = match length > SMALL_MESSAGE_BYTES {
+        true => Some(session.account().room_in_time(length.min(MAX_SCRIPT_BYTES)).await?),
+        false => None,
+    };
+    let script = match Json::<Script>::from_request(request, &()).await {
+        Ok(Json(script)) => script,
+        Err(rejection) => return Ok(rejection.into_response()),
+    };
+    let running = scripts.token();
+    let (lines, mut unsent) = mpsc::channel(2);
+    tokio::spawn(async move {
+        let (interrupt, meter) = (session.interrupt().clone(), session.meter().clone());
+        let events = Events { lines, interrupt, meter };
+        let outcome = tokio::select! {
+            outcome = execute(&mut session, &script, &events) => outcome,
+            never = events.close_when_unread() => match never {},
+        };
+        session.close().await;
+        let last = match outcome {
+            Ok(()) => json!({ "event": "end" }),
+            Err(error) => json!({ "event": "error", "problem": Problem::from(error) }),
+        };
+        let _ = events.lines.send(last.into()).await;
+        drop((seat, room, running));
+    });
+    let body = futures::stream::poll_fn(move |cx| {
+        unsent
+            .poll_recv(cx)
+            .map(|line| line.map(|line| Ok::<_, Infallible>(Bytes::from_owner(line))))
+    });
+    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(body)).into_response())
+}
+
+async fn execute(session: &mut Session, script: &Script, events: &Events) -> Result<()> {
+    session.begin_statement();
+    let statements = session.parse(&script.sql).await?;
+    for (number, statement) in (1..).zip(&statements) {
+        let is_last = number == statements.len();
+        session.begin_statement();
+        let (tag, truncated) = match session.execute(statement, Vec::new(), is_last).await? {
+            Outcome::Done(done) => (done.tag, false),
+            Outcome::Rows(mut answer) => {
+                let sent = send_rows(&mut answer, script.limit.min(MAX_ROWS), events).await;
+                match &sent {
+                    Ok(_) => answer.close().await,
+                    Err(error) => answer.fail(error).await,
+                }
+                sent?
+            }
+        };
+        if is_last {
+            session.conclude().await?;
+        }
+        let sent =
+            events.send(json!({ "event": "done", "tag": tag, "truncated": truncated })).await;
+        // What has committed is not called a failure.
+        sent.or_else(|error| if is_last { Ok(()) } else { Err(error) })?;
+        session.end_statement();
+    }
+    if session.has_uncommitted_changes() {
+        let message = "the script ended inside a transaction, which was rolled back";
+        return Err(
+            Error::new(SqlState::ACTIVE_TRANSACTION, message).with_hint("End it with COMMIT.")
+        );
+    }
+    Ok(())
+}
+
+/// Returns the answer's tag, and whether it has more rows than were sent.
+async fn send_rows(answer: &mut Answer, limit: u64, events: &Events) -> Result<(String, bool)> {
+    let columns = answer.schema().fields().iter().map(|field| {
+        let (kind, numeric) =
+            (postgres_type(field.data_type()), pivotwell_dialect::is_number(field.data_type()));
+        json!({ "name": field.name(), "type": kind.name(), "numeric": numeric })
+    });
+    let columns: Vec<_> = columns.collect();
+    events.send(json!({ "event": "columns", "columns": columns, "query": answer.query() })).await?;
+    let (mut rows, mut bytes) = (0, 0);
+    while let Some(batch) = answer.next((limit - rows).clamp(1, ROWS_AN_EVENT)).await? {
+        if rows == limit || bytes > MAX_BYTES {
+            return Ok((answer.tag(rows), true));
+        }
+        rows += batch.num_rows() as u64;
+        let as_line = || Ok(format!("{}\n", json!({ "event": "rows", "rows": as_text(&batch)? })));
+        let (line, held) = events.meter.convert(as_line)?;
+        bytes += line.len();
+        events.send_line(Line { text: line, _held: Some(held) }).await?;
+    }
+    Ok((answer.tag(rows), false))
+}
+
+impl Events {
+    async fn send(&self, event: Value) -> Result<()> {
+        self.send_line(event.into()).await
+    }
+
+    async fn send_line(&self, line: Line) -> Result<()> {
+        let sending = async { self.lines.send(line).await.map_err(|_| gone()) };
+        self.interrupt.guard(self.meter.unless_hoarding(sending)).await
+    }
+
+    async fn close_when_unread(&self) -> Infallible {
+        self.lines.closed().await;
+        self.interrupt.close(gone());
+        std::future::pending().await
+    }
+}
+
+fn gone() -> Error {
+    Error::new(SqlState::QUERY_CANCELED, "canceling statement because the console stopped waiting")
+}

@@ -1,0 +1,389 @@
+//! The extended protocol: prepared statements and portals.
+//!
+//! A prepared statement holds no plan. Each portal is planned with its own parameters, and sees
+//! the tables as they are when it is bound. So its columns may no longer be those that the client was
+//! told of, and then it sends no row.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Schema, SchemaRef};
+use parking_lot::Mutex;
+use pgwire::api::Type;
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::*;
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::connection::Connection;
+use super::types::{Columns, Format, arrow_type, postgres_type, row_description};
+use super::wire::{SMALL_MESSAGE_BYTES, changed_columns, violation};
+use super::{parameters, type_lookup};
+use pivotwell_coordinator::session::{
+    Answer, Charge, Done, Outcome, Parameter, Release, Session, Statement, duplicate_statement,
+    no_statement,
+};
+
+pub struct Prepared {
+    /// `None` if the text held no statement.
+    statement: Option<Statement>,
+    parameters: Vec<Type>,
+    promise: Promise,
+    bytes: usize,
+    _charge: Option<Charge>,
+}
+
+pub struct Portal {
+    state: PortalState,
+    format_codes: Vec<i16>,
+    /// Its statement's, until the portal is known to keep it.
+    promise: Option<Promise>,
+    /// The number of the last savepoint before its `Bind`.
+    since: u64,
+    _charge: Option<Charge>,
+}
+
+/// What the client has been told of a statement's columns. Its portals share it.
+#[derive(Clone, Default)]
+struct Promise(Arc<Mutex<Told>>);
+
+#[derive(Default)]
+enum Told {
+    #[default]
+    Nothing,
+    OfStatement(Columns),
+    /// It holds for the later portals that the client does not ask about.
+    OfPortal(Columns),
+    /// Two portals differed, and the client may go by either.
+    Contradicted,
+}
+
+impl Promise {
+    /// Fails unless the client will read rows of `schema` for what they are. If it `is_asking`, it
+    /// is about to be told.
+    fn keep(&self, schema: &Schema, is_asking: bool) -> Result<()> {
+        let mut told = self.0.lock();
+        match &*told {
+            Told::Nothing if is_asking => *told = Told::OfPortal(Columns::of(schema)),
+            Told::Nothing => {}
+            Told::OfPortal(before) if is_asking && *before != Columns::of(schema) => {
+                *told = Told::Contradicted
+            }
+            Told::OfStatement(before) | Told::OfPortal(before) if before.describe(schema) => {}
+            Told::Contradicted if is_asking => {}
+            _ => return Err(changed_columns()),
+        }
+        Ok(())
+    }
+}
+
+enum PortalState {
+    Empty,
+    Bound(Statement, Vec<Parameter>),
+    Open(Answer),
+    Done(String),
+}
+
+impl Connection {
+    pub(super) async fn parse(&mut self, parse: Parse) -> Result<()> {
+        let (sql, oids) =
+            type_lookup::instead_of(&parse.query).unwrap_or((parse.query, parse.type_oids));
+        let name = parse.name.unwrap_or_default();
+        if !name.is_empty() && self.prepared.contains_key(&name) {
+            return Err(duplicate_statement(&name));
+        }
+        self.prepared.remove(&name);
+        self.session.begin_statement();
+        let mut statements = self.session.parse(&sql).await?;
+        let statement = statements.pop();
+        if !statements.is_empty() {
+            let message = "cannot insert multiple commands into a prepared statement";
+            return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+        }
+        statement.iter().try_for_each(|statement| self.session.check_usable(Some(statement)))?;
+        let declared = oids.iter().map(|oid| Type::from_oid(*oid));
+        let mut parameters: Vec<_> = declared.map(|known| known.unwrap_or(Type::UNKNOWN)).collect();
+        let needed = statement.as_ref().map_or(0, Statement::parameter_count);
+        parameters.resize(parameters.len().max(needed), Type::UNKNOWN);
+        let bytes = name.len() + sql.len() + size_of_val(&parameters[..]);
+        let _charge =
+            counts(&name, bytes).then(|| self.session.charge_prepared(bytes)).transpose()?;
+        let promise = Promise::default();
+        self.prepared.insert(name, Prepared { statement, parameters, promise, bytes, _charge });
+        self.outbox.push(ParseComplete::new());
+        Ok(())
+    }
+
+    pub(super) async fn bind(&mut self, bind: Bind) -> Result<()> {
+        let name = bind.statement_name.unwrap_or_default();
+        let prepared = self.prepared.get(&name).ok_or_else(|| no_statement(&name))?;
+        let (given, needed) = (bind.parameters.len(), prepared.parameters.len());
+        if given != needed {
+            return Err(violation(format!(
+                "bind message supplies {given} parameters, but the statement requires {needed}"
+            )));
+        }
+        let formats = Format::expand(&bind.parameter_format_codes, given)?;
+        let mut types = prepared.parameters.clone();
+        // Bytes say nothing without a type.
+        if let Some(statement) = &prepared.statement
+            && types.iter().zip(&formats).any(|it| it == (&Type::UNKNOWN, &Format::Binary))
+        {
+            self.session.begin_statement();
+            describe(&self.session, statement, &mut types).await?;
+            // PostgreSQL has an `integer` in some places where we have a `bigint`.
+            for (at, own) in types.iter_mut().enumerate().filter(|(_, own)| **own == Type::INT8) {
+                let is_short = bind.parameters[at].as_ref().is_some_and(|it| it.len() == 4);
+                if is_short && prepared.parameters[at] != *own && formats[at] == Format::Binary {
+                    *own = Type::INT4;
+                }
+            }
+        }
+        let values: Vec<Parameter> = (types.iter().zip(formats).zip(&bind.parameters))
+            .map(|((of, format), bytes)| parameters::decode(of, format, bytes.as_deref()))
+            .collect::<Result<_>>()?;
+        let statement = prepared.statement.clone();
+        statement.iter().try_for_each(|statement| self.session.check_usable(Some(statement)))?;
+        let name = bind.portal_name.unwrap_or_default();
+        let bytes = values.iter().map(|it| it.value.bytes()).sum::<usize>();
+        let bytes =
+            bytes + name.len() + prepared.bytes + size_of_val(&bind.result_column_format_codes[..]);
+        let mut portal = Portal {
+            _charge: counts(&name, bytes).then(|| self.session.charge_cursor(bytes)).transpose()?,
+            state: statement.map_or(PortalState::Empty, |bound| PortalState::Bound(bound, values)),
+            format_codes: bind.result_column_format_codes,
+            promise: Some(prepared.promise.clone()),
+            since: self.session.savepoints_made(),
+        };
+        self.close_portal(&name).await;
+        if matches!(&portal.state, PortalState::Bound(it, _) if self.session.scans_tables(it, !name.is_empty()))
+        {
+            self.session.begin_statement();
+            self.open(&mut portal, false).await?;
+        }
+        self.portals.insert(name, portal);
+        self.outbox.push(BindComplete::new());
+        Ok(())
+    }
+
+    pub(super) async fn describe(&mut self, describe: Describe) -> Result<()> {
+        let name = describe.name.unwrap_or_default();
+        self.session.begin_statement();
+        if describe.target_type == TARGET_TYPE_BYTE_STATEMENT {
+            let statement = self.prepared.get(&name).and_then(|it| it.statement.as_ref());
+            self.lend_portal(statement.and_then(Statement::cursor).map(String::from)).await?;
+            let described = self.describe_statement(&name).await;
+            self.session.lend(None);
+            return described;
+        }
+        let mut portal = self.take_portal(&name)?;
+        // Planning it now, for good, saves planning it once to describe it and again to run it.
+        if matches!(&portal.state, PortalState::Bound(statement, _) if statement.has_rows()) {
+            self.open(&mut portal, false).await?;
+        }
+        portal.keep_promise(true).await?;
+        let described = match &portal.state {
+            PortalState::Open(answer) => self.describe_rows(answer.schema(), &portal.format_codes),
+            _ => {
+                self.outbox.push(NoData::new());
+                Ok(())
+            }
+        };
+        self.put_portal(name, portal);
+        described
+    }
+
+    async fn describe_statement(&mut self, name: &str) -> Result<()> {
+        let prepared = self.prepared.get_mut(name).ok_or_else(|| no_statement(name))?;
+        let columns = match &prepared.statement {
+            Some(statement) => {
+                let (session, types) = (&self.session, &mut prepared.parameters);
+                describe(session, statement, types).await?
+            }
+            None => None,
+        };
+        if let Some(columns) = &columns {
+            *prepared.promise.0.lock() = Told::OfStatement(Columns::of(columns));
+        }
+        let oids = prepared.parameters.iter().map(Type::oid).collect();
+        self.outbox.push(ParameterDescription::new(oids));
+        match columns {
+            Some(columns) => self.describe_rows(&columns, &[])?,
+            None => self.outbox.push(NoData::new()),
+        }
+        Ok(())
+    }
+
+    fn describe_rows(&mut self, schema: &Schema, format_codes: &[i16]) -> Result<()> {
+        let formats = Format::expand(format_codes, schema.fields().len())?;
+        self.outbox.push(row_description(schema, &formats));
+        Ok(())
+    }
+
+    pub(super) async fn execute(&mut self, execute: Execute, is_last: bool) -> Result<()> {
+        let name = execute.name.unwrap_or_default();
+        let most = u64::try_from(execute.max_rows).ok().filter(|most| *most > 0);
+        self.session.begin_statement();
+        let mut portal = self.take_portal(&name)?;
+        if matches!(portal.state, PortalState::Open(_)) {
+            self.session.check_usable(None)?;
+        }
+        self.open(&mut portal, is_last).await?;
+        portal.keep_promise(false).await?;
+        match &mut portal.state {
+            PortalState::Empty | PortalState::Bound(..) => {
+                self.outbox.push(EmptyQueryResponse::new());
+            }
+            PortalState::Done(tag) => self.outbox.push(CommandComplete::new(tag.clone())),
+            PortalState::Open(answer) => {
+                let formats = Format::expand(&portal.format_codes, answer.schema().fields().len())?;
+                let sent = self.send_rows(answer, &formats, most.unwrap_or(u64::MAX)).await?;
+                if most == Some(sent) {
+                    self.outbox.push(PortalSuspended::new());
+                } else {
+                    self.outbox.push(CommandComplete::new(answer.tag(sent)));
+                }
+            }
+        }
+        self.put_portal(name, portal);
+        self.session.end_statement();
+        Ok(())
+    }
+
+    /// Runs the portal's statement, if that is still to do.
+    async fn open(&mut self, portal: &mut Portal, is_last: bool) -> Result<()> {
+        let PortalState::Bound(statement, parameters) = &mut portal.state else { return Ok(()) };
+        portal.state = match self.run(statement, std::mem::take(parameters), is_last).await? {
+            Outcome::Done(done) => PortalState::Done(self.apply(done).await),
+            Outcome::Rows(mut answer) if let Some(options) = answer.copy_options() => {
+                PortalState::Done(self.copy_out(&mut answer, &options).await?)
+            }
+            Outcome::Rows(answer) => PortalState::Open(answer),
+        };
+        Ok(())
+    }
+
+    /// Runs a statement in the session, to which a portal is a cursor.
+    pub(super) async fn run(
+        &mut self,
+        statement: &Statement,
+        parameters: Vec<Parameter>,
+        is_last: bool,
+    ) -> Result<Outcome> {
+        self.lend_portal(statement.cursor().map(String::from)).await?;
+        let outcome = self.session.execute(statement, parameters, is_last).await;
+        self.session.lend(None);
+        outcome
+    }
+
+    async fn lend_portal(&mut self, name: Option<String>) -> Result<()> {
+        let Some((name, mut portal)) = name.and_then(|it| self.portals.remove_entry(&it)) else {
+            return Ok(());
+        };
+        if matches!(&portal.state, PortalState::Bound(it, _) if it.has_rows() && it.cursor().is_none())
+        {
+            Box::pin(self.open(&mut portal, false)).await?;
+        }
+        if let PortalState::Open(answer) = &portal.state {
+            self.session.lend(Some((&name, answer)));
+        }
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    pub(super) async fn close(&mut self, close: Close) -> Result<()> {
+        let name = close.name.unwrap_or_default();
+        if close.target_type == TARGET_TYPE_BYTE_STATEMENT {
+            self.prepared.remove(&name);
+        } else {
+            self.close_portal(&name).await;
+        }
+        self.outbox.push(CloseComplete::new());
+        Ok(())
+    }
+
+    /// Lets go of what the statement released, and returns its tag.
+    pub(super) async fn apply(&mut self, done: Done) -> String {
+        for release in done.releases {
+            match release {
+                Release::Prepared(Some(name)) => drop(self.prepared.remove(&name)),
+                Release::Prepared(None) => self.prepared.retain(|name, _| name.is_empty()),
+                Release::Answers(Some(name)) => self.close_portal(&name).await,
+                Release::Answers(None) => self.close_portals().await,
+                Release::AnswersSince(savepoint) => {
+                    let undone = self.portals.extract_if(|_, portal| portal.since >= savepoint);
+                    for (_, portal) in undone.collect::<Vec<_>>() {
+                        portal.close().await;
+                    }
+                }
+            }
+        }
+        done.tag
+    }
+
+    async fn close_portal(&mut self, name: &str) {
+        if let Some(portal) = self.portals.remove(name) {
+            portal.close().await;
+        }
+    }
+
+    pub(super) async fn close_portals(&mut self) {
+        for (_, portal) in self.portals.drain() {
+            portal.close().await;
+        }
+    }
+
+    /// A cursor can be addressed as a portal. A portal that fails is not put back.
+    fn take_portal(&mut self, name: &str) -> Result<Portal> {
+        if let Some(portal) = self.portals.remove(name) {
+            return Ok(portal);
+        }
+        let state = PortalState::Open(self.session.fetch(name, u64::MAX)?);
+        Ok(Portal { state, format_codes: Vec::new(), promise: None, since: 0, _charge: None })
+    }
+
+    fn put_portal(&mut self, name: String, portal: Portal) {
+        if self.session.fetch(&name, 0).is_err() {
+            self.portals.insert(name, portal);
+        }
+    }
+}
+
+/// A connection has one statement and one portal without a name. A user who is at a limit needs them
+/// to close something.
+fn counts(name: &str, bytes: usize) -> bool {
+    !name.is_empty() || bytes > SMALL_MESSAGE_BYTES
+}
+
+/// Gives the parameters that have no type theirs, and returns the columns.
+async fn describe(
+    session: &Session,
+    statement: &Statement,
+    types: &mut [Type],
+) -> Result<Option<SchemaRef>> {
+    let description = session.describe(statement, types.iter().map(arrow_type).collect()).await?;
+    for (own, inferred) in types.iter_mut().zip(&description.parameters) {
+        if *own == Type::UNKNOWN {
+            *own = postgres_type(inferred);
+        }
+    }
+    Ok(description.columns)
+}
+
+impl Portal {
+    async fn keep_promise(&mut self, is_asking: bool) -> Result<()> {
+        if let PortalState::Open(answer) = &mut self.state
+            && let Some(promise) = self.promise.take()
+            && let Err(error) = promise.keep(answer.schema(), is_asking)
+        {
+            answer.fail(&error).await;
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    async fn close(self) {
+        if let PortalState::Open(answer) = self.state {
+            answer.close().await;
+        }
+    }
+}

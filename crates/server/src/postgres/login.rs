@@ -1,0 +1,85 @@
+//! A client proves its password by SCRAM, which never sends it.
+
+use bytes::Buf;
+use pgwire::api::auth::sasl::{SCRAM_SHA_256_METHOD as SCRAM, SCRAM_SHA_256_PLUS_METHOD as BOUND};
+use pgwire::messages::startup::Authentication;
+use pivotwell_protocol::{Error, Identity, Result};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use super::wire::{Outbox, client_gone, violation};
+use pivotwell_coordinator::listener::Peer;
+use pivotwell_coordinator::logins::{Binding, Challenge, Exchange};
+use pivotwell_coordinator::session::Engine;
+
+/// Of any message before the login, as in PostgreSQL.
+const MAX_PACKET_BYTES: usize = 10_000;
+
+pub async fn log_in(
+    engine: &Engine,
+    peer: Peer,
+    user: &str,
+    reader: &mut (impl AsyncRead + Unpin),
+    outbox: &mut Outbox,
+) -> Result<Identity> {
+    let claim = match engine.logins.challenge(peer, user).await? {
+        Challenge::Waived(identity) => return Ok(identity),
+        Challenge::Password(claim) => *claim,
+    };
+    let certificate = engine.listeners.certificate_hash().filter(|_| peer.encrypted);
+    let offered = certificate.map(|_| BOUND).into_iter().chain([SCRAM]);
+    let offer = Authentication::SASL(offered.map(String::from).collect());
+    let first = ask(offer, reader, outbox).await?;
+    let (mechanism, first) = initial_response(&first).ok_or_else(malformed)?;
+    let binding = match (mechanism, certificate) {
+        (BOUND, Some(certificate)) => Binding::Chosen(certificate),
+        (SCRAM, Some(_)) => Binding::Declined,
+        (SCRAM, None) => Binding::NotOffered,
+        _ => return Err(violation("that authentication mechanism was not offered")),
+    };
+    let begun = Exchange::begin(claim.verifier.clone(), &binding, first);
+    let (exchange, reply) = begun.ok_or_else(malformed)?;
+    let last = ask(Authentication::SASLContinue(reply.into()), reader, outbox).await?;
+    let finished = str::from_utf8(&last).ok().and_then(|last| exchange.finish(last));
+    let (client_key, reply) = finished.ok_or_else(malformed)?;
+    let identity = engine.logins.judge(claim, &client_key).await?.identity;
+    outbox.push(Authentication::SASLFinal(reply.into()));
+    Ok(identity)
+}
+
+/// A length and what it covers. Nothing beyond is read, so no byte that was sent before TLS began
+/// can pass for one that was sent after.
+pub async fn read_packet(reader: &mut (impl AsyncRead + Unpin)) -> Result<Vec<u8>> {
+    let length = reader.read_u32().await.map_err(|_| client_gone())? as usize;
+    if !(4..=MAX_PACKET_BYTES).contains(&length) {
+        return Err(violation("invalid length of startup packet"));
+    }
+    let mut packet = vec![0; length - 4];
+    reader.read_exact(&mut packet).await.map_err(|_| client_gone())?;
+    Ok(packet)
+}
+
+async fn ask(
+    question: Authentication,
+    reader: &mut (impl AsyncRead + Unpin),
+    outbox: &mut Outbox,
+) -> Result<Vec<u8>> {
+    outbox.push(question);
+    outbox.flush().await?;
+    match reader.read_u8().await {
+        Ok(b'p') => read_packet(reader).await,
+        Ok(b'X') | Err(_) => Err(client_gone()),
+        Ok(_) => Err(violation("expected a SASL response")),
+    }
+}
+
+fn initial_response(message: &[u8]) -> Option<(&str, &str)> {
+    let end = message.iter().position(|byte| *byte == 0)?;
+    let mut data = &message[end + 1..];
+    let length = data.try_get_u32().ok()? as usize;
+    let texts = (str::from_utf8(&message[..end]).ok()?, str::from_utf8(data).ok()?);
+    (length == data.len()).then_some(texts)
+}
+
+fn malformed() -> Error {
+    violation("malformed SCRAM message, or one that is bound to another connection")
+}

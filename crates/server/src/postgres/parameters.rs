@@ -1,0 +1,129 @@
+//! Reads the values of a `Bind` message, in either format.
+
+use bytes::Buf;
+use pgwire::api::Type;
+use pivotwell_calendar::{Zone, is_infinite, print};
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::types::{EPOCH_DAYS, Format, MICROS_PER_DAY, array_element, arrow_type, type_size};
+use super::wire::check_text;
+use super::{numeric, text};
+use pivotwell_coordinator::session::{Parameter, Value};
+
+pub fn decode(postgres: &Type, format: Format, bytes: Option<&[u8]>) -> Result<Parameter> {
+    // Its elements take many times the memory of their text, and are planned as if written out.
+    if array_element(postgres).is_some() {
+        pivotwell_dialect::check_length(bytes.map_or(0, <[u8]>::len))?;
+    }
+    let is_text = [Type::TEXT, Type::VARCHAR, Type::BPCHAR, Type::NAME].contains(postgres);
+    if format == Format::Text || is_text {
+        bytes.map_or(Ok(()), check_text)?;
+    }
+    let value = match (bytes, format) {
+        (None, _) => Some(Value::Null),
+        (Some(bytes), Format::Binary) => from_binary(postgres, bytes),
+        (Some(bytes), Format::Text) => {
+            std::str::from_utf8(bytes).ok().and_then(|text| from_text(postgres, text))
+        }
+    };
+    let value = value.ok_or_else(|| {
+        let message = format!("a parameter is not a valid value of type {postgres}");
+        Error::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
+    })?;
+    Ok(Parameter { data_type: arrow_type(postgres), value })
+}
+
+fn from_text(postgres: &Type, text: &str) -> Option<Value> {
+    if let Some(element) = array_element(postgres) {
+        return Value::parse_list(text, |text| from_text(&element, text));
+    }
+    match *postgres {
+        Type::BYTEA => pivotwell_dialect::read_bytea(text).map(Value::Bytes),
+        _ => Some(Value::Text(text.into())),
+    }
+}
+
+fn from_binary(postgres: &Type, mut bytes: &[u8]) -> Option<Value> {
+    if let Some(element) = array_element(postgres) {
+        return list_from_binary(&element, bytes);
+    }
+    let mut out = Vec::new();
+    match *postgres {
+        Type::BYTEA => return Some(Value::Bytes(bytes.into())),
+        Type::NUMERIC => return numeric::decode(bytes).map(Value::Text),
+        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::JSON => {
+            out.extend_from_slice(std::mem::take(&mut bytes));
+        }
+        Type::JSONB => out.extend_from_slice(std::mem::take(&mut bytes).strip_prefix(&[1])?),
+        Type::UUID => return Some(Value::Text(uuid::Uuid::from_slice(bytes).ok()?.to_string())),
+        Type::BOOL => out.push(if bytes.try_get_u8().ok()? == 0 { b'f' } else { b't' }),
+        Type::INT2 => text::integer(bytes.try_get_i16().ok()?, &mut out),
+        Type::INT4 => text::integer(bytes.try_get_i32().ok()?, &mut out),
+        Type::INT8 => text::integer(bytes.try_get_i64().ok()?, &mut out),
+        Type::OID => text::integer(bytes.try_get_u32().ok()?, &mut out),
+        Type::FLOAT4 => text::float(bytes.try_get_f32().ok()?, 1e6, &mut out),
+        Type::FLOAT8 => text::float(bytes.try_get_f64().ok()?, 1e15, &mut out),
+        Type::DATE | Type::TIMESTAMP | Type::TIMESTAMPTZ
+            if let Some(text) = infinity(postgres, bytes) =>
+        {
+            return Some(Value::Text(text.into()));
+        }
+        Type::DATE => print::date(i64::from(bytes.try_get_i32().ok()?) + EPOCH_DAYS, &mut out),
+        Type::TIME => print::time(bytes.try_get_u64().ok()?, &mut out),
+        Type::TIMESTAMP | Type::TIMESTAMPTZ => {
+            let micros = bytes.try_get_i64().ok()?.checked_add(EPOCH_DAYS * MICROS_PER_DAY);
+            let micros = micros.filter(|at| !is_infinite(*at))?;
+            print::timestamp(
+                micros,
+                (*postgres == Type::TIMESTAMPTZ).then_some(&Zone::UTC),
+                &mut out,
+            );
+        }
+        Type::INTERVAL => {
+            let micros = bytes.try_get_i64().ok()?;
+            let (days, months) = (bytes.try_get_i32().ok()?, bytes.try_get_i32().ok()?);
+            out = format!("{months} months {days} days {micros} microseconds").into();
+        }
+        _ => return None,
+    }
+    String::from_utf8(out).ok().filter(|_| bytes.is_empty()).map(Value::Text)
+}
+
+/// A date or a timestamp is infinite if it has the greatest or the least number.
+fn infinity(postgres: &Type, bytes: &[u8]) -> Option<&'static str> {
+    let (first, rest) =
+        bytes.split_first().filter(|_| bytes.len() == type_size(postgres) as usize)?;
+    match first {
+        0x7f if rest.iter().all(|it| *it == 0xff) => Some("infinity"),
+        0x80 if rest.iter().all(|it| *it == 0) => Some("-infinity"),
+        _ => None,
+    }
+}
+
+fn list_from_binary(element: &Type, mut bytes: &[u8]) -> Option<Value> {
+    let mut word = || usize::try_from(bytes.try_get_i32().ok()?).ok();
+    let (dimensions, _has_nulls, _element_type) = (word()?, word()?, word()?);
+    if dimensions > pivotwell_dialect::MOST_DIMENSIONS {
+        return None;
+    }
+    // Every array here counts from 1. Some drivers write 0 for no reason.
+    let extent = |_| word().zip(word().filter(|lower_bound| *lower_bound <= 1)).map(|it| it.0);
+    let extents: Vec<_> = (0..dimensions).map(extent).collect::<Option<_>>()?;
+    let list = match extents.is_empty() || extents.contains(&0) {
+        true => Value::List(Vec::new()),
+        false => items_from_binary(element, &extents, &mut bytes)?,
+    };
+    bytes.is_empty().then_some(list)
+}
+
+/// One element, if there are no `extents` left.
+fn items_from_binary(element: &Type, extents: &[usize], bytes: &mut &[u8]) -> Option<Value> {
+    let Some((count, inner)) = extents.split_first() else {
+        return match usize::try_from(bytes.try_get_i32().ok()?) {
+            Ok(length) => from_binary(element, bytes.split_off(..length)?),
+            Err(_) => Some(Value::Null),
+        };
+    };
+    let items = (0..*count).map(|_| items_from_binary(element, inner, bytes));
+    items.collect::<Option<_>>().map(Value::List)
+}
