@@ -4,11 +4,34 @@
 has a line among the README's known issues.
 """
 
+import os
+import re
+
 import pytest
 
 on_each_catalog = pytest.mark.parametrize("catalog", ["sqlite", "postgres"])
 
 
-def known_issue(symptom: str, strict: bool = True) -> pytest.MarkDecorator:
-    """Expects a test to fail. Not `strict` is for one that passes when chance hides its bug."""
-    return pytest.mark.xfail(reason=symptom, strict=strict)
+def known_issue(
+    symptom: str, strict: bool = True, *, fails_with: str | None = None
+) -> pytest.MarkDecorator:
+    """Expects a test to fail in one way. Any other failure, and any in a fixture, is a real one.
+
+    `fails_with` is a regular expression that is searched for in the exception as `describe` writes
+    it. Not `strict` is for a test that passes when chance hides its bug.
+    """
+    if fails_with is None:
+        return pytest.mark.xfail(reason=symptom, strict=strict)
+
+    def is_expected(error: BaseException) -> bool:
+        is_in_the_test = os.environ.get("PYTEST_CURRENT_TEST", "").endswith("(call)")
+        return is_in_the_test and re.search(fails_with, describe(error), re.DOTALL) is not None
+
+    expected = pytest.RaisesExc(BaseException, check=is_expected)
+    return pytest.mark.xfail(reason=symptom, strict=strict, raises=expected)
+
+
+def describe(error: BaseException) -> str:
+    """Such as `AssertionError: assert 1 == 2`, or with a SQLSTATE `OutOfMemory 53200: a row …`."""
+    name = " ".join(filter(None, [type(error).__name__, getattr(error, "sqlstate", None)]))
+    return f"{name}: {error}"
