@@ -57,7 +57,7 @@ pub(crate) struct Recorder {
 
 struct Writer {
     database: Database,
-    /// Terms of which a save has failed for good. A later one would leave a gap.
+    /// The terms in which a save has failed for good. A later save would leave a gap.
     broken: HashSet<Term>,
     denials: Denials,
 }

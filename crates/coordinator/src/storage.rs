@@ -1,8 +1,8 @@
 //! The coordinator's part in stored tables: the clocks, the calls and the catalog around the keeper.
 //!
 //! ```text
-//!   a query -> reading: one snapshot, pinned      rounds: ask the disks -> keeper -> catalog, disks
-//!   a write -> writing: check, commit, tell       disk registry: who has which disk
+//!   a query -> reading: one snapshot, pinned      rounds: disks -> replication -> catalog, disks
+//!   a write -> writing: check, commit, tell       disk_registry: who has which disk
 //! ```
 //!
 //! The [`witnesses`] tell whether the catalog is the latest, and the [`archives`] bring it

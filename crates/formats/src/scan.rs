@@ -3,7 +3,7 @@
 //! ```text
 //!   FileRows -> row groups and pages that statistics cannot rule out             (prune)
 //!            -> their bytes, if the file is far                                  (ahead)
-//!            -> decode the columns that filters read -> row filter                    (row filter)
+//!            -> decode the columns that filters read -> filter the rows          (row_filter)
 //!            -> decode the other columns, for the survivors only if they are few (row_group)
 //! ```
 //!

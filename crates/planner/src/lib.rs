@@ -1,4 +1,4 @@
-//! Decides what runs and how, and decides again as the estimates come in.
+//! Decides what runs and how, and decides again as counts replace its estimates.
 //!
 //! One invariant carries the whole design: **the plan is always a relational expression for
 //! exactly the work that remains.** Progress rewrites it. A sealed subtree becomes a leaf, and a

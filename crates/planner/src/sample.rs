@@ -1,8 +1,8 @@
 //! Races the scans whose sizes are in doubt, for one small slice each, before any join is begun.
 //!
-//! A sample reads only the filters' and the join keys' columns at a few places spread over its table,
-//! and stores nothing. For the price of one short round, every later choice rests on counts: of
-//! the table, of its filters together, and of its keys.
+//! A sample reads only the filters' and the join keys' columns at a few places spread over its
+//! table, and stores nothing. For the price of one short round, every later choice rests on counts:
+//! of the table, of its filters together, and of its keys.
 //!
 //! What runtime filters leave of a table depends on how often each of their keys occurs in it,
 //! which no statistic tells. So a long scan that has got some is sampled again, in a *trial*, if

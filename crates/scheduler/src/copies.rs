@@ -178,8 +178,8 @@ impl Ledger {
         Some(self.exchanges.get(&entry.stage.fragment.sink.exchange)?.outputs[position].holder)
     }
 
-    /// Commits an attempt of a copying stage, and returns its speculative attempts and the journal's entry. Any
-    /// other attempt is left alone.
+    /// Commits an attempt of a copying stage, and returns the other attempts at its slice and the
+    /// journal's entry. An attempt of any other stage is left alone.
     pub fn commit_copy(
         &mut self,
         id: AttemptId,
@@ -191,10 +191,10 @@ impl Ledger {
         let exchange = copier.stage.fragment.sink.exchange;
         self.set_spare(exchange, position, id, attempt.worker, address)?;
         self.attempts.remove(&id);
-        let speculative_attempts =
+        let other_attempts =
             self.set(attempt.stage, attempt.slice, Slice::Committed { attempt: id });
         Some((
-            speculative_attempts,
+            other_attempts,
             Entry::Copied { exchange, position, attempt: id, address: address.to_owned().into() },
         ))
     }

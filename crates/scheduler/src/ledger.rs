@@ -276,8 +276,8 @@ impl Ledger {
         Some(attempt)
     }
 
-    /// Commits an attempt, if it may still commit. Returns its speculative attempts, and whether this is the
-    /// slice's first commit rather than a recomputation.
+    /// Commits an attempt, if it may still commit. Returns the other attempts at its slice, and
+    /// whether this is the slice's first commit rather than a recomputation.
     pub fn commit(
         &mut self,
         id: AttemptId,
@@ -286,7 +286,7 @@ impl Ledger {
         now: Duration,
     ) -> Option<(Dismissed, bool)> {
         let Attempt { stage, slice, worker, started_at } = self.attempts.remove(&id)?;
-        let speculative_attempts = self.set(stage, slice, Slice::Committed { attempt: id });
+        let other_attempts = self.set(stage, slice, Slice::Committed { attempt: id });
         let entry = self.stages.get_mut(&stage)?;
         entry.committed_on.insert(worker);
         let Timing { commits, weight, took, busy, shuffled } = &mut entry.timing;
@@ -332,7 +332,7 @@ impl Ledger {
                 exchange.outputs.push(committed);
             }
         }
-        Some((speculative_attempts, first))
+        Some((other_attempts, first))
     }
 
     /// An output of `exchange` has been replaced by one that is larger by `growth`. Workers reserve

@@ -183,7 +183,7 @@ impl Run {
         Some((slice, self.free_worker(cx, |_, _| true, |it| it.has_room(1, |_| false), except)?))
     }
 
-    /// The active workers that this query does not exclude, the least loaded first.
+    /// The active workers that this query has not excluded, the least loaded first.
     pub fn trusted<'a>(
         &'a self,
         cx: &'a Context<'_>,

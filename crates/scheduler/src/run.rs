@@ -283,9 +283,9 @@ impl Run {
             .map(|worker| worker.hello.address.clone())
             .unwrap_or_default();
         self.trace.ended(cx.now, id, AttemptOutcome::Committed);
-        if let Some((speculative_attempts, copied)) = self.ledger.commit_copy(id, &address) {
+        if let Some((other_attempts, copied)) = self.ledger.commit_copy(id, &address) {
             self.enter(cx, &copied);
-            return self.dismiss(cx, speculative_attempts);
+            return self.dismiss(cx, other_attempts);
         }
         let entry = &self.ledger.stages[&attempt.stage];
         if let Some(places @ [(exchange, position), ..]) =
@@ -314,11 +314,11 @@ impl Run {
         let Commit { attempt: id, stage, slice, worker, .. } = commit;
         // A replay knows no workers.
         let Some(holder) = self.ledger.attempts.get(&id).map(|it| it.worker) else { return };
-        let Some((speculative_attempts, first)) = self.ledger.commit(id, address, finished, cx.now)
+        let Some((other_attempts, first)) = self.ledger.commit(id, address, finished, cx.now)
         else {
             return;
         };
-        self.dismiss(cx, speculative_attempts);
+        self.dismiss(cx, other_attempts);
         self.totals.bytes_shuffled += finished.counts.shuffled;
         self.totals.bytes_broadcast += finished.counts.broadcast;
         self.totals.bytes_spilled += finished.counts.spilled;

@@ -343,7 +343,7 @@ impl Scheduler {
             run.tend_takeover(cx);
             run.look_for_files(cx);
         });
-        self.displace_flight_sessions(actions);
+        self.displace_extra_tasks(actions);
         self.even_out_admission(actions);
         self.admit_and_place(actions, usize::MAX);
         self.with_each_run(actions, Run::race_stragglers);
@@ -370,16 +370,16 @@ impl Scheduler {
         }
     }
 
-    /// Takes a place back on each worker that has more long tasks than it has places for flight sessions.
-    fn displace_flight_sessions(&mut self, actions: &mut Vec<Action>) {
+    /// Takes a place back on each worker that has more long tasks than it has places for.
+    fn displace_extra_tasks(&mut self, actions: &mut Vec<Action>) {
         let started_at = |query, attempt| {
             Some(self.running.get(&query)?.ledger.attempts.get(&attempt)?.started_at)
         };
-        let flight_sessions = self
+        let extra_tasks = self
             .workers
             .iter()
-            .filter_map(|(id, it)| Some((id, it.flight_session_to_displace(started_at)?)));
-        for (worker, (query, attempt)) in flight_sessions.collect::<Vec<_>>() {
+            .filter_map(|(id, it)| Some((id, it.extra_task_to_displace(started_at)?)));
+        for (worker, (query, attempt)) in extra_tasks.collect::<Vec<_>>() {
             self.workers.update(worker, |worker| {
                 worker.displaced.retain(|query| self.running.contains_key(query));
                 worker.displaced.insert(query);

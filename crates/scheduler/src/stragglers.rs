@@ -2,8 +2,8 @@
 //!
 //! The cluster remembers how each worker's tasks have compared with the others of their stages. A slow
 //! worker is not given a slice that it would end after all the others. An attempt that will end late
-//! all the same gets a speculative attempt as soon as that is likely to win. A speculative attempt takes an idle slot, or that of
-//! a query which is due far later, so racing costs a crowded cluster little.
+//! all the same gets a speculative attempt as soon as that is likely to win. The speculative attempt
+//! takes an idle slot, or that of a query which is due far later, so racing costs a crowded cluster little.
 
 use std::time::Duration;
 
@@ -15,8 +15,8 @@ use crate::workers::Worker;
 
 /// No attempt is raced before it has run this long.
 const SHORTEST_STRAGGLER: Duration = Duration::from_millis(60);
-/// A speculative attempt must be expected to take this many times less than the attempt still will.
-const SPECULATIVE_ATTEMPTS_LEAD: f64 = 1.25;
+/// A straggler is raced only if it has this many times more to go than a new attempt would take.
+const SPECULATION_SPEEDUP: f64 = 1.25;
 /// An attempt that has taken this many times the usual is raced, however close to its end it seems.
 const OVERDUE: f64 = 2.0;
 /// How much of the usual time must pass before an attempt's progress says anything.
@@ -93,7 +93,8 @@ impl StageEntry {
         (cheap && few && self.is_planned()).then_some(CHEAP_SLICE.as_secs_f64())
     }
 
-    /// The seconds that an attempt is expected still to take, if a speculative attempt would be well ahead of that.
+    /// The seconds that an attempt is expected still to take, if a speculative attempt would finish
+    /// well before it.
     fn lateness(&self, attempt: &Attempt, cx: &Context<'_>) -> Option<f64> {
         let (slice, age) = (&self.slices[attempt.slice], cx.now - attempt.started_at);
         let alone = matches!(&slice.state, Slice::Running { attempts } if attempts.len() == 1);
@@ -108,13 +109,13 @@ impl StageEntry {
             _ => usual * cx.workers.get(attempt.worker)?.slowness.factor(),
         };
         let left = (whole - age).max(if age > usual * OVERDUE { age } else { 0.0 });
-        (left > usual * SPECULATIVE_ATTEMPTS_LEAD).then_some(left)
+        (left > usual * SPECULATION_SPEEDUP).then_some(left)
     }
 }
 
 impl Run {
-    /// Compares the worker of an attempt that is about to commit with the others, and those of its
-    /// speculative attempts with it.
+    /// Compares the worker of an attempt that is about to commit with the others, and the workers
+    /// of the other attempts at its slice with that one.
     pub fn judge(&mut self, cx: &mut Context<'_>, won: &Attempt, counts: &Counts) {
         let entry = &self.ledger.stages[&won.stage];
         cx.workers.cost_calibration.observe(entry.stage.usual, counts.busy);
@@ -126,9 +127,7 @@ impl Run {
             cx.workers.update(won.worker, |worker| worker.slowness.observe(factor));
         }
         let Slice::Running { attempts } = &entry.slices[won.slice].state else { return };
-        for lost in
-            attempts.iter().map(|speculative_attempt| &self.ledger.attempts[speculative_attempt])
-        {
+        for lost in attempts.iter().map(|other| &self.ledger.attempts[other]) {
             self.exclusions.compare(won, lost, cx.now);
             if lost.started_at < won.started_at {
                 let factor = (cx.now - lost.started_at).div_duration_f64(cx.now - won.started_at);
@@ -137,7 +136,7 @@ impl Run {
         }
     }
 
-    /// Gives speculative attempts to the attempts that will end last.
+    /// Starts a speculative attempt for each of the slices that will end last.
     pub fn race_stragglers(&mut self, cx: &mut Context<'_>) {
         if self.files.hold_up_the_query()
             || self.journal.has_unsaved_pivot()
@@ -145,7 +144,8 @@ impl Run {
         {
             return;
         }
-        // An attempt may have all that it needs of an output which a speculative attempt could no longer read.
+        // A running attempt may already have read an output that has since been lost. A speculative
+        // attempt could not read it.
         let is_whole = |id| self.ledger.exchanges.get(id).is_none_or(|it| it.lost.is_empty());
         let raceable = |it: &&Attempt| self.ledger.stages[&it.stage].reads.iter().all(is_whole);
         let late = self.ledger.attempts.values().filter(raceable).filter_map(|attempt| {

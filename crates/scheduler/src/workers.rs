@@ -26,9 +26,9 @@ const MEMORY_FOR_A_TASK: Bytes = Bytes::mib(256);
 const MOST_STALLED_QUERIES: usize = 3;
 /// A task that has run for between one and two of these may well run for hours.
 const TIME_TO_LINGER: Duration = Duration::from_secs(1);
-/// So many users at once can keep a place beside such tasks.
-const MOST_FLIGHT_SESSIONS: usize = 16;
-/// So many more get in. When the task of one lingers too, the oldest flight session loses its place.
+/// So many users at once can each keep an *extra task* on a worker whose slots such tasks fill.
+const MOST_EXTRA_TASKS: usize = 16;
+/// So many more get in. When the task of one lingers too, the oldest extra task loses its place.
 const MOST_NEWCOMERS: usize = 4;
 const READMITTED_FOR: Duration = Duration::from_secs(30);
 /// News of links comes in bursts, and a part of a burst may point at the wrong workers.
@@ -152,7 +152,7 @@ impl Worker {
             && !self.stalled.contains(&query)
             && own_stalled.count() < MOST_STALLED_QUERIES
             || self.sole_user(shares).is_some_and(|sole| Some(sole) != user)
-            || (self.running.len() < self.most_tasks() + MOST_FLIGHT_SESSIONS
+            || (self.running.len() < self.most_tasks() + MOST_EXTRA_TASKS
                 || !self.displaced.contains(&query))
                 && self.running.iter().all(|task| shares.user(task.0) != user)
                 && self.is_jammed_for(query, shares)
@@ -172,18 +172,18 @@ impl Worker {
         let mut sooner = (self.running.difference(&self.lingering))
             .filter(|task| shares.rank(task.0, 1) <= shares.rank(query, 1));
         self.takes_work()
-            && self.running.len() < self.most_tasks() + MOST_FLIGHT_SESSIONS + MOST_NEWCOMERS
+            && self.running.len() < self.most_tasks() + MOST_EXTRA_TASKS + MOST_NEWCOMERS
             && self.lingering.intersection(&self.running).nth(slots - 1).is_some()
             && sooner.nth(slots - 1).is_none()
     }
 
-    /// The oldest flight session's task, if newcomers have come to stay. The oldest tasks of all are never
+    /// The oldest extra task, if newcomers have come to stay. The oldest tasks of all are never
     /// disturbed. `started_at` knows only the attempts that have not been cancelled.
-    pub(crate) fn flight_session_to_displace(
+    pub(crate) fn extra_task_to_displace(
         &self,
         started_at: impl Fn(QueryId, AttemptId) -> Option<Duration>,
     ) -> Option<(QueryId, AttemptId)> {
-        let most = self.most_tasks() + MOST_FLIGHT_SESSIONS;
+        let most = self.most_tasks() + MOST_EXTRA_TASKS;
         if self.lingering.len() <= most {
             return None;
         }
@@ -194,7 +194,7 @@ impl Worker {
         (by_age.len() > most).then(|| by_age[self.most_tasks()].1)
     }
 
-    /// Besides those of flight sessions.
+    /// Not counting extra tasks.
     fn most_tasks(&self) -> usize {
         3 * self.hello.slots.max(1) as usize + 2
     }

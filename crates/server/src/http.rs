@@ -96,7 +96,8 @@ pub async fn serve(
     }
 }
 
-/// A connection stays in the pending logins, which bounds its time and their number. Browsers open another.
+/// An HTTP connection always counts as a pending login, which bounds how long it lasts and how many
+/// there are. A browser opens another when it is closed.
 async fn converse(Caller { socket, ip, stranger }: Caller, engine: Arc<Engine>, router: Router) {
     let socket = tokio::select! {
         _ = stranger.turned_away() => return,

@@ -56,9 +56,7 @@ fn note(figures: &mut Figures, name: impl ToString, figure: f64) {
 }
 
 fn alone(cluster: &mut Cluster, figures: &mut Figures) {
-    for kind in
-        [Kind::Star, Kind::RowFilter, Kind::RowFilter, Kind::RowFilter, Kind::Join, Kind::Lookup]
-    {
+    for kind in [Kind::Star, Kind::Sieve, Kind::Sieve, Kind::Sieve, Kind::Join, Kind::Lookup] {
         let ended = cluster.alone(kind);
         note(figures, format!("{kind:?}: seconds"), ended.took.as_secs_f64());
     }

@@ -68,7 +68,7 @@ impl Poison {
 #[derive(Clone, Copy, Debug)]
 pub struct Strike {
     pub fault: Fault,
-    pub recoverable: Duration,
+    pub duration: Duration,
 }
 
 impl Strike {
@@ -90,10 +90,10 @@ impl Strike {
             Fault::Full,
             Fault::Drain,
         ];
-        let recoverable = [100, 800, 1_000, 2_000, 30_000, 90_000].choose(random).unwrap_or(&0);
+        let millis = [100, 800, 1_000, 2_000, 30_000, 90_000].choose(random).unwrap_or(&0);
         Self {
             fault: *faults.choose(random).unwrap_or(&crash),
-            recoverable: Duration::from_millis(*recoverable),
+            duration: Duration::from_millis(*millis),
         }
     }
 }

@@ -59,7 +59,7 @@ pub fn simulate_draws(seed: u64) -> Result<Coverage, String> {
     let cases = vec![queries::Builder::case_of_draws(&mut random)];
     let strike = |_: &mut Random| faults::Strike {
         fault: faults::Fault::Crash { noticed: true },
-        recoverable: std::time::Duration::from_millis(100),
+        duration: std::time::Duration::from_millis(100),
     };
     let (workers, scenario) = (2 + seed as usize % 3, world::Scenario::random(&mut random));
     let scenario = world::Scenario { cases, workers, faults: 1, strike, ..scenario };

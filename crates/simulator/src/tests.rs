@@ -74,7 +74,7 @@ fn a_page_lost_with_its_worker_and_its_coordinator_is_replaced_or_else_an_error(
         let mut random = Random::seed_from_u64(seed);
         let strike = |_: &mut Random| Strike {
             fault: Fault::Crash { noticed: true },
-            recoverable: Duration::ZERO,
+            duration: Duration::ZERO,
         };
         let scenario = Scenario::random(&mut random);
         World::new(Scenario { workers: 3, faults: 8, troubles: 8, strike, ..scenario }, random)
@@ -131,7 +131,7 @@ fn broken_links_cost_no_work_and_no_worker() {
         let mut random = Random::seed_from_u64(seed);
         let strike = |_: &mut Random| Strike {
             fault: Fault::CutLinks { percent: 15 },
-            recoverable: Duration::from_secs(3600),
+            duration: Duration::from_secs(3600),
         };
         let scenario = Scenario::random(&mut random);
         World::new(Scenario { workers: 24, faults: 1, strike, ..scenario }, random).run()
@@ -149,7 +149,7 @@ fn one_crash_never_ends_a_query_that_cannot_be_repeated() {
         let mut random = Random::seed_from_u64(seed);
         let strike = |_: &mut Random| Strike {
             fault: Fault::Crash { noticed: true },
-            recoverable: Duration::from_millis(100),
+            duration: Duration::from_millis(100),
         };
         let (scenario, cases) = (Scenario::random(&mut random), Builder::dice_case(&mut random));
         let scenario = Scenario { workers: 3, faults: 1, strike, cases: vec![cases], ..scenario };
@@ -260,8 +260,7 @@ fn a_seed_replays_exactly() {
 fn a_drain_that_has_time_costs_no_work() {
     let drained = |seed| {
         let mut random = Random::seed_from_u64(seed);
-        let strike =
-            |_: &mut Random| Strike { fault: Fault::Drain, recoverable: Duration::MAX / 2 };
+        let strike = |_: &mut Random| Strike { fault: Fault::Drain, duration: Duration::MAX / 2 };
         World::new(Scenario { strike, ..Scenario::random(&mut random) }, random).run()
     };
     let runs = (0..1000).into_par_iter().map(drained);

@@ -96,8 +96,8 @@ impl Cluster {
     }
 
     /// The peak hour's queries arrive for so long, and are then waited for.
-    pub fn peak_hour(&mut self, arrivals: Arrivals, recoverable: Duration) -> Vec<Ended> {
-        let (end, mut ended) = (self.now + recoverable, Vec::new());
+    pub fn peak_hour(&mut self, arrivals: Arrivals, duration: Duration) -> Vec<Ended> {
+        let (end, mut ended) = (self.now + duration, Vec::new());
         while self.now < end || !self.cases.is_empty() {
             let arrives = match arrivals {
                 _ if self.now >= end => false,

@@ -66,7 +66,7 @@ impl BroadcastCache {
         Ok(loan)
     }
 
-    /// Returns what was on the broadcast cache, for the caller to drop where that may take a while.
+    /// Returns what was in the cache, for the caller to drop where that may take a while.
     pub fn release(&self, id: BroadcastId) -> impl Send + use<> {
         (self.tables.release(id), self.filters.release(id))
     }

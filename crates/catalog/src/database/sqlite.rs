@@ -44,7 +44,7 @@ struct Sharing {
     idle_sqlite_writer: Mutex<Option<SqliteWriter>>,
 }
 
-/// Reads by itself. Once the file is shared, it has the sqlite writer write.
+/// Reads the file directly. Once the file is shared, writes go through the SQLite writer process.
 struct Desk {
     own: Handle,
     sharing: Arc<Sharing>,

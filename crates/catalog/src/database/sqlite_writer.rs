@@ -2,8 +2,8 @@
 //!
 //! SQLite has one lock for writers, and nobody can take it from a process that has been stopped. A
 //! coordinator that stalled while it held that lock would stall the others, just when they should
-//! take its queries over. So its sqlite writer holds the lock, and exits if a transaction stands still,
-//! as a PostgreSQL server would end it. It also exits when its coordinator does.
+//! take its queries over. So a child process, the SQLite writer, holds the lock. It exits if a
+//! transaction stands still, as a PostgreSQL server would end it, and when its coordinator does.
 
 use std::io::{self, BufReader, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};

@@ -24,7 +24,7 @@ struct Waiting {
     by_arrival: BTreeMap<u64, CancellationToken>,
 }
 
-/// A place in the pending logins, until it is dropped.
+/// A connection that has not logged in. It counts as a pending login until this is dropped.
 pub struct Stranger {
     pending_logins: PendingLogins,
     arrival: u64,

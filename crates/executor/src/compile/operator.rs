@@ -107,7 +107,7 @@ fn top_n(list: &TopN, input: Plan) -> Result<Plan> {
     });
     let order = order.collect::<Result<Vec<_>>>()?;
     let exec = StreamExec::new("ShortlistExec", input, move |input, context| {
-        let consumer = MemoryConsumer::new("a shortlist").with_can_spill(true);
+        let consumer = MemoryConsumer::new("a top-N filter").with_can_spill(true);
         let reservation = consumer.register(context.memory_pool());
         match TopNFilter::new(&schema, partition.clone(), &order, places, reservation) {
             Some(mut own) => input.map(move |batch| own.sift(batch?)).boxed(),

@@ -2,8 +2,8 @@
 //!
 //! Ranks are counted as the rows go by. Other calls that look only a few rows ahead stream through
 //! DataFusion's bounded operator. The rest are evaluated a partition at a time: in memory if it
-//! fits, and else from a spilled rows on disk. Results can be far larger than the rows, and are then made
-//! in pieces.
+//! fits, and else from rows spilled to disk. Results can be far larger than the rows, and are then
+//! made in pieces.
 
 mod frames;
 mod giant;

@@ -22,7 +22,7 @@ impl Planner {
     pub(crate) fn apply(&mut self, address: &Address, pivot: Pivot) {
         let path = address.path(pivot.takes_filters);
         let old = self.node_mut(path).clone();
-        let estimates = (pivot.kind == PivotKind::SplitSkew).then(|| self.join_estimates());
+        let before_split = (pivot.kind == PivotKind::SplitSkew).then(|| self.join_estimates());
         let halts = &old.stages() - &pivot.replacement.stages();
         for &exchange in &pivot.gives_up {
             self.estimates.exchange_mut(exchange).given_up = true;
@@ -53,7 +53,7 @@ impl Planner {
             self.record(&pivot, before);
         }
         *self.node_mut(path) = pivot.replacement;
-        estimates.inspect(|before| self.discount(before));
+        before_split.inspect(|before| self.discount(before));
     }
 
     /// The parts of a split join can be estimated at several times the whole. That is not a count,

@@ -22,7 +22,7 @@ pub enum Kind {
     /// One row group, and a small table.
     Lookup,
     /// A large table against a few rows.
-    RowFilter,
+    Sieve,
     /// The largest table against a few rows of the second largest.
     History,
     /// The largest table against two broadcasts.
@@ -33,7 +33,7 @@ pub enum Kind {
 
 pub const PEAK_HOUR: [(Kind, u32); 5] = [
     (Kind::Lookup, 860),
-    (Kind::RowFilter, 60),
+    (Kind::Sieve, 60),
     (Kind::History, 50),
     (Kind::Star, 20),
     (Kind::Join, 10),
@@ -72,7 +72,7 @@ impl Tables {
         found[0].row_groups.truncate(1);
         let tables: &[(&[ListedFile], f64)] = match kind {
             Kind::Lookup => &[(&found, 1e-4), (&self.depots, 1.0)],
-            Kind::RowFilter => &[(&self.shipments, 1.0), (&self.depots, 0.05)],
+            Kind::Sieve => &[(&self.shipments, 1.0), (&self.depots, 0.05)],
             Kind::History => &[(&self.scans, 1.0), (&self.shipments, 1e-4), (&self.depots, 1.0)],
             Kind::Star => &[(&self.scans, 1.0), (&self.customers, 1.0), (&self.depots, 1.0)],
             Kind::Join => &[(&self.scans, 1.0), (&self.shipments, 1.0)],

@@ -255,8 +255,8 @@ impl World {
         use Trouble::*;
         let troubles = [Crash, Crash, Pause, CutOff, CutFromCatalog, CutFromClients, CatalogDown];
         let trouble = *troubles.choose(&mut self.fate).unwrap_or(&Crash);
-        let recoverable = [500, 3_100, 4_000, 30_000].choose(&mut self.fate).unwrap_or(&0);
-        let until = self.now + Duration::from_millis(*recoverable);
+        let millis = [500, 3_100, 4_000, 30_000].choose(&mut self.fate).unwrap_or(&0);
+        let until = self.now + Duration::from_millis(*millis);
         self.coverage.note(format!("trouble: {trouble:?}"));
         let coordinator = &mut self.coordinators[at];
         match trouble {

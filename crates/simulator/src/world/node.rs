@@ -152,7 +152,7 @@ impl World {
         if self.nodes[node].up && self.nodes[node].draining == Some(worker) {
             self.coverage.note("a drain ran out of time");
             let fault = Fault::Crash { noticed: true };
-            self.strike(node, Strike { fault, recoverable: Duration::ZERO });
+            self.strike(node, Strike { fault, duration: Duration::ZERO });
         }
     }
 
@@ -252,7 +252,7 @@ impl World {
             Order::Restart => {
                 self.coverage.note("a worn worker was told to restart");
                 self.witnesses.iter_mut().for_each(|witness| witness.worker_restarted = true);
-                self.strike(node, Strike { fault: Fault::Drain, recoverable: LONGEST_RESTART });
+                self.strike(node, Strike { fault: Fault::Drain, duration: LONGEST_RESTART });
             }
             Order::Detours(workers) => {
                 state.detours = workers.iter().filter_map(|it| it.parse().ok()).collect();
@@ -406,7 +406,7 @@ impl World {
         // With the only worker go all copies, as they would with two.
         let strikes = if self.nodes.len() == 1 { 2 } else { 1 };
         self.witnesses.iter_mut().for_each(|witness| witness.strikes += strikes);
-        self.strike(node, Strike { fault: Fault::Crash { noticed: true }, recoverable: HEARTBEAT });
+        self.strike(node, Strike { fault: Fault::Crash { noticed: true }, duration: HEARTBEAT });
     }
 
     fn fetch_blocks(
@@ -445,8 +445,8 @@ impl World {
         })
     }
 
-    pub(super) fn strike(&mut self, node: usize, Strike { fault, recoverable }: Strike) {
-        let (until, state) = (self.now + recoverable, &mut self.nodes[node]);
+    pub(super) fn strike(&mut self, node: usize, Strike { fault, duration }: Strike) {
+        let (until, state) = (self.now + duration, &mut self.nodes[node]);
         let Some(&worker) = state.streams.keys().next() else { return };
         match fault {
             Fault::Crash { noticed } => {

@@ -12,7 +12,7 @@ use pivotwell_executor::program::Program;
 /// A longer list would cost more than it saves.
 const MOST_PLACES: u64 = 10_000;
 
-/// Gives a window at the top of `relation` a top-N, if `conjunct` is a limit on its ranks.
+/// Adds a top-N filter to the window at the top of `relation`, if `conjunct` is a limit on its ranks.
 pub(super) fn note(conjunct: &Expr, mut relation: &mut Relation, program: &Program) -> Option<()> {
     let (mut column, places) = limit(conjunct).filter(|it| (1..=MOST_PLACES).contains(&it.1))?;
     loop {

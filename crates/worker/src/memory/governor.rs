@@ -36,7 +36,7 @@ const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 const JAMMED_AFTER: Duration = Duration::from_secs(2);
 /// The coordinators bound how many users have tasks here, and take those places back. A bound of
 /// the worker's own would leave some of the tasks waiting for good.
-const MOST_FLIGHT_SESSIONS: usize = Semaphore::MAX_PERMITS;
+const MOST_EXTRA_TASKS: usize = Semaphore::MAX_PERMITS;
 
 pub struct Governor {
     pub budget: Budget,
@@ -49,7 +49,7 @@ pub struct Governor {
     /// For attempts that run with no seat, beside a long call that keeps them from one.
     standing_room: Arc<Semaphore>,
     /// The same for users whom the attempts of others keep from one, however often those yield.
-    flight_session_room: Arc<Semaphore>,
+    extra_room: Arc<Semaphore>,
     last_seated: Mutex<Instant>,
     intrusions: AtomicUsize,
     shares: Mutex<Vec<Weak<Share>>>,
@@ -85,7 +85,7 @@ impl Governor {
             store,
             evicting: Mutex::default(),
             broadcast_bytes: AtomicUsize::new(0),
-            flight_session_room: Arc::new(Semaphore::new(MOST_FLIGHT_SESSIONS)),
+            extra_room: Arc::new(Semaphore::new(MOST_EXTRA_TASKS)),
             last_seated: Mutex::new(Instant::now()),
             intrusions: AtomicUsize::new(0),
             shares: Mutex::default(),
@@ -109,20 +109,20 @@ impl Governor {
             }
             self.standing_room.clone().acquire_owned().await
         };
-        let flight_session = async {
+        let extra = async {
             if wanted == Company::Alone {
                 tokio::time::sleep(PATIENCE).await;
             }
             while !self.shuts_out(user) {
                 tokio::time::sleep(TIME_BETWEEN_LOOKS).await;
             }
-            self.flight_session_room.clone().acquire_owned().await
+            self.extra_room.clone().acquire_owned().await
         };
         let (company, permit) = tokio::select! {
             biased;
             seated = self.wait_for_seat(wanted) => { *self.last_seated.lock() = Instant::now(); seated }
             room = standing => (Company::Others, room),
-            room = flight_session => (Company::Others, room),
+            room = extra => (Company::Others, room),
         };
         let (held, must_spill) = Default::default();
         let share = Arc::new(Share {
@@ -159,7 +159,7 @@ impl Governor {
 
     pub fn has_anyone_standing(&self) -> bool {
         self.standing_room.available_permits() < self.budget.seats
-            || self.flight_session_room.available_permits() < MOST_FLIGHT_SESSIONS
+            || self.extra_room.available_permits() < MOST_EXTRA_TASKS
     }
 
     /// It grows whenever an attempt that has company takes more than the least. If it does so while

@@ -1,8 +1,8 @@
 //! Evaluates a partition that does not fit in memory.
 //!
-//! Each call reads the spilled rows by itself, as far ahead as it needs, and yields a column. The rows are
-//! read once more and put beside the columns. An aggregate whose frame reaches to the partition's
-//! end but not to its start is evaluated backwards, where its frame only grows.
+//! Each call reads the spilled rows by itself, as far ahead as it needs, and yields a column. The
+//! rows are read once more and put beside the columns. An aggregate whose frame reaches to the
+//! partition's end but not to its start is evaluated backwards, where its frame only grows.
 
 use std::sync::Arc;
 
@@ -91,7 +91,7 @@ fn forwards(call: &Call, spilled_rows: &SpilledRows) -> Result<Column> {
     Ok(batches.map_ok(|batch| batch.column(batch.num_columns() - 1).clone()).boxed())
 }
 
-/// Evaluates a reversed call on a reversed spilled rows, and turns the results round again.
+/// Evaluates a reversed call on the spilled rows in reverse, and turns the results round again.
 async fn backwards(call: Call, spilled_rows: SpilledRows) -> Result<Column> {
     let field = call.expr.field()?.as_ref().clone().with_nullable(true);
     let schema = Arc::new(Schema::new(vec![field]));
@@ -134,6 +134,6 @@ impl PartitionStream for Source {
 
 impl std::fmt::Debug for Source {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "a tape of {} rows", self.0.rows)
+        write!(f, "{} spilled rows", self.0.rows)
     }
 }

@@ -43,7 +43,7 @@ impl SpilledRows {
         Self { rows, context, manager, segments, unwritten, unwritten_bytes, backwards }
     }
 
-    /// An empty spilled rows for other columns.
+    /// An empty set of spilled rows, with other columns.
     pub fn sibling(&self, schema: SchemaRef) -> Self {
         Self::new(schema, &self.context)
     }
