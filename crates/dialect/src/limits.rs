@@ -6,11 +6,12 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, Query, Select, SetExpr, TableFactor, Visit, Visitor,
+    Expr, GroupByExpr, Query, Select, SetExpr, TableFactor, Visitor,
 };
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_visit::Visit;
 
 pub use self::plan::{check_plan, check_repeats};
 use crate::names::folded;

@@ -14,10 +14,11 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::parser::{DFParserBuilder, Statement};
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, Expr, UnaryOperator, Value, VisitMut, VisitorMut,
+    self, BinaryOperator, Expr, UnaryOperator, Value, VisitorMut,
 };
 use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
 use pivotwell_protocol::{Error, Result};
+use pivotwell_visit::VisitMut;
 
 use self::steps::Counted;
 use self::tokens::{MATERIALIZED, UNLISTED, respell};

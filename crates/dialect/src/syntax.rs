@@ -17,9 +17,10 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
-    Expr, LimitClause, Query, Select, TableFactor, Value, VisitMut, VisitorMut,
+    Expr, LimitClause, Query, Select, TableFactor, Value, VisitorMut,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_visit::VisitMut;
 
 pub use self::arrays::without_dimensions;
 pub use self::exprs::{beyond_decimals, call};

@@ -17,9 +17,10 @@ use std::ops::ControlFlow;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
-    self, Ident, ObjectName, Query, TableAlias, TableFactor, VisitMut, VisitorMut, visit_relations,
+    self, Ident, ObjectName, Query, TableAlias, TableFactor, VisitorMut,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_visit::{VisitMut, visit_relations};
 
 pub use self::sealed::{SealedViews, plan_behind};
 use crate::barrier::conceal;

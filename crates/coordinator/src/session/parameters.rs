@@ -11,14 +11,13 @@ mod modifiers;
 use std::ops::ControlFlow;
 
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
-use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, Expr, SelectItem, VisitMut, VisitorMut,
-};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, SelectItem, VisitorMut};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
 use pivotwell_dialect::{Json, MOST_DIMENSIONS, array_items, inner_arrays, item_name};
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_visit::{Visit, VisitMut, visit_expressions, visit_expressions_mut};
 use serde::{Deserialize, Serialize};
 
 pub use self::inference::infer;
@@ -195,7 +194,7 @@ impl VisitorMut for Binder<'_> {
 
 /// Changes each expression, after those inside it.
 fn rewrite(query: &mut ast::Query, mut change: impl FnMut(&mut Expr) -> Result<()>) -> Result<()> {
-    let visited = ast::visit_expressions_mut(query, |expr| {
+    let visited = visit_expressions_mut(query, |expr| {
         change(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     });
     visited.break_value().map_or(Ok(()), Err)
@@ -226,8 +225,8 @@ fn parameter<'a>(expr: &Expr, parameters: &'a [Parameter]) -> Result<Option<&'a 
 }
 
 /// For what outlives its statement, as a default does.
-pub fn check_none(part: &impl ast::Visit) -> Result<()> {
-    let found = ast::visit_expressions(part, |expr| {
+pub fn check_none(part: &impl Visit) -> Result<()> {
+    let found = visit_expressions(part, |expr| {
         placeholder(expr).map(undefined).map_or(ControlFlow::Continue(()), ControlFlow::Break)
     });
     found.break_value().map_or(Ok(()), Err)

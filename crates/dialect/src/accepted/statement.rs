@@ -5,9 +5,10 @@ use datafusion::common::format::{ExplainFormat, ExplainStatementOptions};
 use datafusion::sql::parser::{CreateExternalTable, ExplainStatement, Statement};
 use datafusion::sql::sqlparser::ast::{
     self, AlterTable, Analyze, ColumnDef, ColumnOption, ColumnOptionDef, Declare, DeclareType,
-    Insert, TableObject, Visit,
+    Insert, TableObject,
 };
 use pivotwell_protocol::{Error, Result};
+use pivotwell_visit::Visit;
 
 use super::types::{Lengths, data_type};
 use super::{Nodes, refuse, unsupported};

@@ -12,9 +12,10 @@ use datafusion::common::{Column, DFSchema, DataFusionError, Result, Spans, not_i
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, Subquery};
 use datafusion::sql::sqlparser::ast::{
-    self, AccessExpr, BinaryOperator, Ident, Query, Value, VisitMut, VisitorMut,
+    self, AccessExpr, BinaryOperator, Ident, Query, Value, VisitorMut,
 };
 use pivotwell_protocol::SqlState;
+use pivotwell_visit::VisitMut;
 
 use super::scope::Entry;
 use super::{Binder, kinds, syntax_error};

@@ -14,6 +14,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 use pivotwell_protocol::SqlState;
+use pivotwell_visit::visit_expressions;
 
 use super::draws::Draws;
 use super::expr::{Call, refuse};
@@ -158,7 +159,7 @@ impl Binder<'_> {
     /// Its calls draw their own values, unless it names an item to mean that item's.
     fn having(&mut self, written: ast::Expr, draws: &mut Draws) -> Result<Expr> {
         let scope = self.own_scope()?;
-        let names_item = ast::visit_expressions(&written, |part| match part {
+        let names_item = visit_expressions(&written, |part| match part {
             ast::Expr::Identifier(name)
                 if matches!((scope.column(name), scope.alias(name)), (Ok(None), Ok(Some(_)))) =>
             {

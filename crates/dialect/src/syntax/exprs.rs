@@ -7,9 +7,10 @@ use datafusion::sql::sqlparser::ast::{
     AccessExpr, ArrayElemTypeDef, BinaryOperator, CastKind, CharacterLength, DataType,
     ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
     FunctionArgumentList, FunctionArguments, Ident, IntervalFields, ObjectName, TimezoneInfo,
-    TypedString, UnaryOperator, Value, visit_expressions, visit_expressions_mut,
+    TypedString, UnaryOperator, Value,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_visit::{visit_expressions, visit_expressions_mut};
 
 use super::hooks::{is_decimal, precision_and_scale};
 use super::macros::quoted;

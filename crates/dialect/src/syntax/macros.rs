@@ -6,11 +6,12 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     Array, BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArguments, Ident, Query,
-    TableFactor, Value, VisitMut, VisitorMut, visit_expressions_mut,
+    TableFactor, Value, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_visit::{VisitMut, visit_expressions_mut};
 
 use super::exprs::{binary, call, cast, count_known, drawn_group, interpolated, unnamed};
 use crate::functions::read_items;

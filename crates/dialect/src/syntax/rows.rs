@@ -4,9 +4,10 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, FunctionArguments, Ident, Query, SelectItem, SetExpr, TableAlias,
-    TableFactor, UnaryOperator, Value, visit_expressions,
+    TableFactor, UnaryOperator, Value,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_visit::visit_expressions;
 
 use super::exprs::{binary, call, unnamed};
 use super::tables::all_of;

@@ -5,11 +5,12 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     DataType, Expr, Function, FunctionArguments, GroupByExpr, Ident, Query, Select, SelectFlavor,
-    SelectItem, SetExpr, VisitMut, VisitorMut, visit_expressions,
+    SelectItem, SetExpr, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use pivotwell_protocol::{Error, Result};
+use pivotwell_visit::{VisitMut, visit_expressions};
 
 use super::exprs::{call, unnamed};
 use crate::names::{folded, of_item};

@@ -8,11 +8,12 @@ use datafusion::logical_expr::planner::RelationPlannerContext;
 use datafusion::logical_expr::{self, LogicalPlan, LogicalPlanBuilder, lit, try_cast, when};
 use datafusion::sql::sqlparser::ast::{
     self, Expr, FunctionArg, Ident, Interval, ObjectName, Query, SetExpr, TableAlias,
-    TableAliasColumnDef, TableFactor, TableFunctionArgs, Value, Visit, visit_expressions,
+    TableAliasColumnDef, TableFactor, TableFunctionArgs, Value,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use pivotwell_protocol::Error;
+use pivotwell_visit::{Visit, visit_expressions};
 
 use super::exprs::{call, reads_column, unnamed};
 use super::macros::quoted;

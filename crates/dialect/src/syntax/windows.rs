@@ -3,10 +3,11 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, NamedWindowDefinition, NamedWindowExpr, Select, Value, VisitMut, WindowFrame,
-    WindowFrameBound, WindowSpec, WindowType, visit_expressions_mut,
+    Expr, Ident, NamedWindowDefinition, NamedWindowExpr, Select, Value, WindowFrame,
+    WindowFrameBound, WindowSpec, WindowType,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_visit::{VisitMut, visit_expressions_mut};
 
 use crate::names::folded;
 

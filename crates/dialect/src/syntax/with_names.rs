@@ -7,9 +7,10 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
-    Ident, ObjectName, ObjectNamePart, Query, TableAlias, TableFactor, VisitMut, VisitorMut,
+    Ident, ObjectName, ObjectNamePart, Query, TableAlias, TableFactor, VisitorMut,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_visit::VisitMut;
 
 use crate::names::{before_numbers, folded, is_numbered, numbered};
 

@@ -3,10 +3,11 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem};
+use datafusion::sql::sqlparser::ast::{Expr, SelectItem};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use pivotwell_protocol::{Error, Result};
+use pivotwell_visit::visit_expressions;
 
 use super::creation::query;
 
@@ -26,7 +27,7 @@ impl Written {
 
     /// The text of the statement's next default: the first after a `DEFAULT` that reads as `value`.
     pub fn default(&mut self, value: &Expr) -> Result<String> {
-        let search = ast::visit_expressions(value, |part| match part {
+        let search = visit_expressions(value, |part| match part {
             Expr::Subquery(_) | Expr::InSubquery { .. } | Expr::Exists { .. } => {
                 ControlFlow::Break(())
             }

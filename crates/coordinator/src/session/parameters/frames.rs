@@ -4,9 +4,10 @@ use std::ops::ControlFlow;
 
 use arrow::datatypes::DataType;
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, NamedWindowExpr, VisitMut, VisitorMut, WindowFrameBound, WindowSpec, WindowType,
+    self, Expr, NamedWindowExpr, VisitorMut, WindowFrameBound, WindowSpec, WindowType,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_visit::VisitMut;
 
 use super::{Parameter, Purpose, Value, inexact, parameter, plain_type};
 

@@ -10,11 +10,12 @@ use std::ops::ControlFlow;
 
 use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, FunctionArg, FunctionArgExpr, SelectItem, SetExpr, VisitMut, VisitorMut,
+    self, Expr, FunctionArg, FunctionArgExpr, SelectItem, SetExpr, VisitorMut,
 };
 use itertools::Itertools;
 use pivotwell_dialect::{ParameterTypes, call};
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_visit::{VisitMut, visit_expressions};
 
 use super::{
     Parameter, Purpose, Value, cast, escape_of, frames, index, literal, parameter, placeholder,
@@ -193,7 +194,7 @@ fn prefer_in_call(function: &ast::ObjectName, arguments: &mut [FunctionArg]) {
 /// What each parameter is first cast to. It counts where the plan tells nothing.
 fn first_casts(query: &ast::Query) -> HashMap<usize, DataType> {
     let mut casts = HashMap::new();
-    let _ = ast::visit_expressions(query, |expr| {
+    let _ = visit_expressions(query, |expr| {
         if let Expr::Cast { expr, data_type, .. } = expr
             && let Some(parameter) = placeholder(expr).and_then(index)
             && let Some(own) = plain_type(data_type)
@@ -350,7 +351,7 @@ impl VisitorMut for Uses {
             Some(_) => ControlFlow::Break(()),
             None => ControlFlow::Continue(()),
         };
-        match ast::visit_expressions(&select.from, is_unnamed) {
+        match visit_expressions(&select.from, is_unnamed) {
             ControlFlow::Break(()) => select.from.visit(self),
             none => none,
         }

@@ -9,9 +9,10 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     DataType, Expr, Ident, LimitClause, ObjectName, Query, SelectItem, SetExpr, TableFactor, Value,
-    VisitMut, VisitorMut, visit_relations,
+    VisitorMut,
 };
 use pivotwell_dialect::{assume_empty, call, folded, item_name, table_name};
+use pivotwell_visit::{VisitMut, visit_relations};
 
 use super::functions::{self, Function};
 use super::{PG_CATALOG, tables};

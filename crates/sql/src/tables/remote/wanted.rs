@@ -7,9 +7,10 @@ use arrow::datatypes::{DataType, Schema};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
     Expr, JoinConstraint, JoinOperator, Query, Select, SelectFlavor, SelectItem, TableAlias,
-    TableFactor, TableWithJoins, Visit, Visitor, visit_expressions, visit_relations,
+    TableFactor, TableWithJoins, Visitor,
 };
 use pivotwell_dialect::folded;
+use pivotwell_visit::{Visit, visit_expressions, visit_relations};
 
 /// What some statements take of their tables. It errs towards more.
 #[derive(Default)]
