@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, DFSchema, JoinConstraint, JoinType, NullEquality, Result};
 use datafusion::functions_window::row_number::row_number_udwf;
 use datafusion::logical_expr::expr::WindowFunction;
@@ -14,6 +14,7 @@ use datafusion::logical_expr::{
     Aggregate, EmptyRelation, Expr, ExprSchemable, Filter, Join, LogicalPlan, Projection, SortExpr,
     Union, Values, Window,
 };
+use pivotwell_visit::{PlanWalks, TreeNode};
 
 use crate::functions::{Kind, holds_plain_numeric, is_varying, provisional_type, varying};
 use crate::typing::{common_type, is_quoted};
@@ -192,7 +193,7 @@ pub fn map_exprs(
             None => expr,
         }))
     };
-    let mapped = plan.map_expressions(|expr| match expr {
+    let mapped = plan.map_expressions_dyn(&mut |expr| match expr {
         Expr::GroupingSet(_) => expr.map_children(&mut keeping_name),
         _ => keeping_name(expr),
     })?;
@@ -231,8 +232,8 @@ pub fn reads_only(expr: &Expr, schema: &DFSchema) -> bool {
 /// Whether any part of this node's own expressions passes the test.
 pub fn mentions(plan: &LogicalPlan, test: impl Fn(&Expr) -> bool) -> bool {
     use datafusion::common::tree_node::TreeNodeRecursion::{Continue, Stop};
-    let search =
-        plan.apply_expressions(|expr| Ok(if contains(expr, &test) { Stop } else { Continue }));
+    let search = plan
+        .apply_expressions_dyn(&mut |expr| Ok(if contains(expr, &test) { Stop } else { Continue }));
     matches!(search, Ok(Stop))
 }
 

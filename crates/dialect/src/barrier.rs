@@ -9,9 +9,10 @@
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::DFSchema;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
 use pivotwell_protocol::{Error, QueryId, SqlState};
+use pivotwell_visit::TreeNode;
 
 use crate::algebra::{any_node, contains, mentions};
 use crate::functions::{as_cast, is_plain_numeric, numeric_type};

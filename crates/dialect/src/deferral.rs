@@ -20,6 +20,7 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Union, lit, when};
+use pivotwell_visit::PlanWalks;
 
 use crate::algebra::{
     columns, extend, filter, map_inputs, mentions, named, project, reads_only, replace, take, union,
@@ -93,7 +94,7 @@ impl Place {
     /// With the columns that the node itself reads.
     fn reading(&self, node: &LogicalPlan) -> Self {
         let mut place = self.clone();
-        let _ = node.apply_expressions(|expr| {
+        let _ = node.apply_expressions_dyn(&mut |expr| {
             place
                 .used
                 .iter_mut()

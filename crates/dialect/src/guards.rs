@@ -4,10 +4,11 @@
 //! guarded where they are evaluated, in `pivotwell_operators::kernels`.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DFSchemaRef, Result};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan, Operator, lit, when};
+use pivotwell_visit::{PlanWalks, TreeNode};
 
 use crate::algebra::{
     any_node, balanced, contains, map_exprs, map_inputs, mentions, refresh, replace, take,
@@ -85,7 +86,7 @@ pub fn guard_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
     if !any_node(&plan, |node| mentions(node, is_subquery)) {
         return Ok(plan);
     }
-    let guarded = plan.transform_up_with_subqueries(|node| {
+    let guarded = plan.transform_up_with_subqueries_dyn(&mut |node| {
         if !mentions(&node, is_subquery) {
             return Ok(Transformed::no(node));
         }

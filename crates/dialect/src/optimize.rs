@@ -4,6 +4,7 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use pivotwell_protocol::Result;
+use pivotwell_visit::PlanWalks;
 
 use crate::barrier::{conceal, hidden_view};
 use crate::limits::{check_plan, with_deep_stack};
@@ -17,7 +18,7 @@ use crate::{collecting, grouping, guards, picking, pushdown, subquery, to_error,
 /// with their keys extracted and every predicate pushed down. Unused columns are left in.
 pub fn optimize(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut hidden = vec![];
-    let _ = plan.apply_with_subqueries(|node| {
+    let _ = plan.apply_with_subqueries_dyn(&mut |node| {
         if hidden_view(node).is_none() {
             return Ok(TreeNodeRecursion::Continue);
         }

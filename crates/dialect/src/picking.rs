@@ -11,10 +11,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::functions_nested::expr_fn::array_element;
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use pivotwell_visit::TreeNode;
 
 use crate::aggregates::PICK;
 use crate::algebra::{aggregate, any_node, map_exprs, map_inputs, mentions, named, replace};

@@ -11,13 +11,14 @@ mod scalar;
 use std::mem;
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, DFSchema, JoinType, Result, not_impl_err};
 use datafusion::functions::string::expr_fn::uuid;
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
     Expr, Filter, Join, LogicalPlan, Operator, Sort, SortExpr, Subquery, SubqueryAlias,
 };
+use pivotwell_visit::{PlanWalks, TreeNode};
 
 pub use self::lift::can_raise;
 use crate::algebra::{
@@ -501,8 +502,8 @@ fn references_within(expr: &Expr) -> Result<Vec<Column>> {
     let mut found = vec![];
     expr.apply(|part| {
         let Some(subquery) = subquery_of(part) else { return Ok(Continue) };
-        subquery.subquery.apply_with_subqueries(|node| {
-            node.apply_expressions(|expr| {
+        subquery.subquery.apply_with_subqueries_dyn(&mut |node| {
+            node.apply_expressions_dyn(&mut |expr| {
                 expr.apply(|part| {
                     if let Expr::OuterReferenceColumn(_, column) = part {
                         found.push(column.clone());

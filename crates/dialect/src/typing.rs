@@ -25,7 +25,7 @@ mod zeros;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, FieldRef};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{
     Column, DFSchema, DFSchemaRef, NullEquality, Result, ScalarValue, TableReference, not_impl_err,
     unqualified_field_not_found,
@@ -35,6 +35,7 @@ use datafusion::logical_expr::{
     Distinct, Expr, ExprSchemable, Join, Limit, LogicalPlan, Operator, Subquery, binary_expr, lit,
 };
 use pivotwell_protocol::SqlState;
+use pivotwell_visit::TreeNode;
 
 pub use self::expr::{coerce, compare, convert, has_order, is_comparison};
 pub use self::idle_casts::{modifiers, without_idle_casts};

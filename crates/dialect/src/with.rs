@@ -12,13 +12,14 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use datafusion::catalog::cte_worktable::CteWorkTable;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Column, Result, TableReference, not_impl_err};
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::{
     Expr, LogicalPlan, Sort, SortExpr, Subquery, SubqueryAlias, WindowFrameUnits,
     WindowFunctionDefinition,
 };
+use pivotwell_visit::{PlanWalks, TreeNode};
 
 use crate::algebra::{any_node, columns, map_exprs, map_inputs, mentions, named, project};
 use crate::subquery::is_subquery;
@@ -37,13 +38,13 @@ pub fn reconcile_with_queries(plan: LogicalPlan, names: &[String]) -> Result<Log
     if names.is_empty() {
         return Ok(plan);
     }
-    let plan = plan.transform_up_with_subqueries(reconcile_subqueries_of_step)?.data;
+    let plan = plan.transform_up_with_subqueries_dyn(&mut reconcile_subqueries_of_step)?.data;
     let name_of = |node: &LogicalPlan| match node {
         LogicalPlan::SubqueryAlias(alias) => names.iter().find(|it| *it == alias.alias.table()),
         _ => None,
     };
     let mut copies: HashMap<&String, usize> = HashMap::new();
-    plan.apply_with_subqueries(|node| {
+    plan.apply_with_subqueries_dyn(&mut |node| {
         if let Some(name) = name_of(node).filter(|_| can_vary(node)) {
             let count = copies.entry(name).or_default();
             *count += 1;
@@ -57,11 +58,11 @@ pub fn reconcile_with_queries(plan: LogicalPlan, names: &[String]) -> Result<Log
     let mut repeated: HashSet<_> =
         copies.into_iter().filter(|it| it.1 > 1).map(|it| it.0).collect();
     // The step of a recursion is copied too, once for each round.
-    plan.apply_with_subqueries(|node| {
+    plan.apply_with_subqueries_dyn(&mut |node| {
         let LogicalPlan::RecursiveQuery(recursion) = node else {
             return Ok(TreeNodeRecursion::Continue);
         };
-        recursion.recursive_term.apply_with_subqueries(|node| {
+        recursion.recursive_term.apply_with_subqueries_dyn(&mut |node| {
             let Some(name) = name_of(node).filter(|_| can_vary(node) && !changes_each_round(node))
             else {
                 return Ok(TreeNodeRecursion::Continue);
@@ -73,7 +74,7 @@ pub fn reconcile_with_queries(plan: LogicalPlan, names: &[String]) -> Result<Log
     if repeated.is_empty() {
         return Ok(plan);
     }
-    let reconciled = plan.transform_up_with_subqueries(|node| match name_of(&node) {
+    let reconciled = plan.transform_up_with_subqueries_dyn(&mut |node| match name_of(&node) {
         Some(name) if repeated.contains(name) => repeatable(node, name).map(Transformed::yes),
         _ => Ok(Transformed::no(node)),
     });
@@ -84,30 +85,28 @@ pub fn reconcile_with_queries(plan: LogicalPlan, names: &[String]) -> Result<Log
 fn reconcile_subqueries_of_step(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::RecursiveQuery(mut recursion) = plan else { return Ok(Transformed::no(plan)) };
     let mut position = 0;
-    let step =
-        Arc::unwrap_or_clone(recursion.recursive_term).transform_down_with_subqueries(|node| {
-            match node {
-                LogicalPlan::Subquery(Subquery { subquery, outer_ref_columns, spans })
-                    if can_vary(&subquery)
-                        && !changes_each_round(&subquery)
-                        && !may_be_correlated(&subquery) =>
-                {
-                    position += 1;
-                    let name = format!("{}_subquery_{position}", recursion.name);
-                    let subquery = marked(Arc::unwrap_or_clone(subquery), &name)?.into();
-                    let node =
-                        LogicalPlan::Subquery(Subquery { subquery, outer_ref_columns, spans });
-                    Ok(Transformed::new(node, true, TreeNodeRecursion::Jump))
-                }
-                other => Ok(Transformed::no(other)),
+    let step = Arc::unwrap_or_clone(recursion.recursive_term).transform_down_with_subqueries_dyn(
+        &mut |node| match node {
+            LogicalPlan::Subquery(Subquery { subquery, outer_ref_columns, spans })
+                if can_vary(&subquery)
+                    && !changes_each_round(&subquery)
+                    && !may_be_correlated(&subquery) =>
+            {
+                position += 1;
+                let name = format!("{}_subquery_{position}", recursion.name);
+                let subquery = marked(Arc::unwrap_or_clone(subquery), &name)?.into();
+                let node = LogicalPlan::Subquery(Subquery { subquery, outer_ref_columns, spans });
+                Ok(Transformed::new(node, true, TreeNodeRecursion::Jump))
             }
-        })?;
+            other => Ok(Transformed::no(other)),
+        },
+    )?;
     recursion.recursive_term = step.data.into();
     Ok(Transformed::yes(LogicalPlan::RecursiveQuery(recursion)))
 }
 
 pub fn may_be_correlated(plan: &LogicalPlan) -> bool {
-    let search = plan.apply_with_subqueries(|node| {
+    let search = plan.apply_with_subqueries_dyn(&mut |node| {
         Ok(if node.contains_outer_reference() {
             TreeNodeRecursion::Stop
         } else {
@@ -220,7 +219,7 @@ fn without_ties(mut call: Expr, ties: &[SortExpr]) -> Result<Expr> {
 
 /// Whether copies of `plan` can disagree.
 pub fn can_vary(plan: &LogicalPlan) -> bool {
-    let search = plan.apply_with_subqueries(|node| {
+    let search = plan.apply_with_subqueries_dyn(&mut |node| {
         let picks = matches!(node, LogicalPlan::Limit(_) | LogicalPlan::Window(_));
         let is_varying_view = || plan_behind(node).is_some_and(|view| can_vary(&view));
         Ok(match picks || is_varying_view() || mentions(node, is_unsteady) {
@@ -234,7 +233,7 @@ pub fn can_vary(plan: &LogicalPlan) -> bool {
 
 /// Whether it calls a volatile function or takes a sample, so that each copy must have its own rows.
 pub fn draws(plan: &LogicalPlan) -> bool {
-    let search = plan.apply_with_subqueries(|node| {
+    let search = plan.apply_with_subqueries_dyn(&mut |node| {
         let draws = mentions(node, Expr::is_volatile_node)
             || plan_behind(node).is_some_and(|view| draws(&view));
         Ok(if draws { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })

@@ -7,13 +7,14 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Result, internal_err};
 use datafusion::logical_expr::{self, Expr, LogicalPlan, col, table_scan};
 use datafusion::physical_expr::PhysicalExpr;
 use parking_lot::Mutex;
 use pivotwell_dialect::{UUID, optimize, raise, session_state};
 use pivotwell_runtime::batch::{cast_strictly, change_deeply};
+use pivotwell_visit::TreeNode;
 
 use crate::file_types::widens;
 use crate::program::bind;

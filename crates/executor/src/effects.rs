@@ -4,12 +4,13 @@
 //! do the worse.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameUnits, WindowFunctionDefinition,
 };
+use pivotwell_visit::TreeNode;
 
 use pivotwell_dialect::Attempt;
 

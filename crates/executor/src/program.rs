@@ -19,7 +19,7 @@ use std::sync::Arc;
 use arrow::array::{Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use datafusion::catalog::TableProvider;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, Result, internal_datafusion_err, internal_err};
 use datafusion::execution::{SessionState, TaskContext};
 use datafusion::logical_expr::Expr;
@@ -35,6 +35,7 @@ use datafusion::physical_plan::windows::create_window_expr;
 use pivotwell_formats::write::WRITTEN_FILE;
 use pivotwell_operators::kernels;
 use pivotwell_protocol::{ColumnId, Csv, ExprId, TableId, TableSample, Target};
+use pivotwell_visit::TreeNode;
 use serde::{Deserialize, Serialize};
 
 pub use self::enclosed::enclose;

@@ -29,7 +29,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result, internal_err, not_impl_err};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::split_conjunction_owned;
@@ -40,6 +40,7 @@ use pivotwell_dialect::{defer_errors, to_error};
 use pivotwell_executor::effects::is_fallible;
 use pivotwell_planner::query::{Filing, Query, Relation};
 use pivotwell_protocol::{ColumnId, Rows, TableId, Target, Value};
+use pivotwell_visit::TreeNode;
 
 use self::definitions::Definitions;
 use crate::selectivity::Profile;

@@ -7,6 +7,8 @@
 
 #![expect(clippy::disallowed_methods, reason = "only this crate may call the libraries' walks")]
 
+mod plans;
 mod syntax;
 
+pub use plans::{PlanWalks, TreeNode};
 pub use syntax::{Visit, VisitMut, visit_expressions, visit_expressions_mut, visit_relations};

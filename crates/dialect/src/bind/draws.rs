@@ -4,8 +4,9 @@
 //! repeats an item then means the first such item, as in PostgreSQL.
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::{Expr, lit};
+use pivotwell_visit::TreeNode;
 
 use crate::algebra::contains;
 use crate::functions::NAMED_CAST;

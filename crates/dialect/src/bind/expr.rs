@@ -7,7 +7,6 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::Field;
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema, DataFusionError, Result, Spans, not_impl_err};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, Subquery};
@@ -15,7 +14,7 @@ use datafusion::sql::sqlparser::ast::{
     self, AccessExpr, BinaryOperator, Ident, Query, Value, VisitorMut,
 };
 use pivotwell_protocol::SqlState;
-use pivotwell_visit::VisitMut;
+use pivotwell_visit::{TreeNode, VisitMut};
 
 use super::scope::Entry;
 use super::{Binder, kinds, syntax_error};

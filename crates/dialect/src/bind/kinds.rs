@@ -3,11 +3,12 @@
 //! Marks follow columns through subqueries and views, so one expression at a time is enough.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ExprSchema, Result};
 use datafusion::functions::core::expr_fn::get_field;
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator, binary_expr, cast, lit};
 use pivotwell_protocol::Error;
+use pivotwell_visit::TreeNode;
 
 use crate::error::raise;
 use crate::functions::{

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::mem;
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{
     Column, DFSchema, NullHandling, RecursionUnnestOption, Result, UnnestOptions, not_impl_err,
 };
@@ -24,6 +24,7 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 use pivotwell_protocol::{Error, SqlState};
+use pivotwell_visit::TreeNode;
 
 use super::distinctly_named;
 use super::expr::{Call, refuse};

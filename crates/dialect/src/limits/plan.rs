@@ -5,8 +5,9 @@
 //! thread that serves all queries.
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{Expr, LogicalPlan};
+use pivotwell_visit::TreeNode;
 
 use super::too_many;
 use crate::error::raise;

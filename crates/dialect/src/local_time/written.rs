@@ -9,11 +9,12 @@ use std::collections::BTreeMap;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::metadata::FieldMetadata;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::{Cast, TryCast};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use pivotwell_calendar::Zone;
+use pivotwell_visit::{PlanWalks, TreeNode};
 
 use super::{LocalTime, RELATIVE_DAYS, StartTimes, innermost, is_instant};
 use crate::algebra::{map_exprs, mentions, refresh, replace};
@@ -36,7 +37,7 @@ pub fn written_in(plan: LogicalPlan, origin: &str) -> Result<LogicalPlan> {
         }
         _ => None,
     };
-    let plan = plan.transform_up_with_subqueries(|node| {
+    let plan = plan.transform_up_with_subqueries_dyn(&mut |node| {
         Ok(match mentions(&node, |part| marked(part).is_some()) {
             true => Transformed::yes(map_exprs(node, |expr| replace(expr, marked))?),
             false => Transformed::no(node),
@@ -65,7 +66,7 @@ fn origin_of(expr: &Expr) -> Option<(&ScalarValue, Option<Zone>, Option<i64>)> {
 /// Takes the marks off a typed plan.
 pub fn read_instants(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut is_stale = false;
-    let plan = plan.transform_up_with_subqueries(|node| {
+    let plan = plan.transform_up_with_subqueries_dyn(&mut |node| {
         let is_marked = mentions(&node, |part| origin_of(part).is_some());
         is_stale |= is_marked;
         let read =

@@ -1,9 +1,10 @@
 //! What can be concluded from a predicate.
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::utils::{split_binary, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{Expr, Operator};
+use pivotwell_visit::TreeNode;
 
 use crate::algebra::{balanced, contains, reads_only, replace};
 

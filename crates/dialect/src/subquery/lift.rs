@@ -9,7 +9,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, DFSchema, JoinType, Result, not_impl_err};
 use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::utils::split_conjunction_owned;
@@ -17,6 +17,7 @@ use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, FetchType, Join, Limit, LogicalPlan, Operator, SkipType,
     SortExpr, Union, Window, binary_expr, lit, when,
 };
+use pivotwell_visit::{PlanWalks, TreeNode};
 
 use super::{IDENTITY, Unnester, draws_for_each_row, reference_to, refers_to, selects_draws};
 use crate::algebra::{
@@ -112,7 +113,7 @@ impl<'a> Lifter<'a> {
             }
             Ok(TreeNodeRecursion::Continue)
         };
-        inner.apply(|node| node.apply_expressions(|expr| expr.apply(&mut note)))?;
+        inner.apply(|node| node.apply_expressions_dyn(&mut |expr| expr.apply(&mut note)))?;
         let identity = outer
             .schema()
             .iter()

@@ -17,6 +17,7 @@ use datafusion::logical_expr::{
     Expr, ExprSchemable, LogicalPlan, Sort, SortExpr, SubqueryAlias, TableScan, Union, Unnest,
     WindowFrameUnits, lit, try_cast,
 };
+use pivotwell_visit::PlanWalks;
 
 use super::has_order;
 use crate::algebra::{
@@ -191,8 +192,9 @@ struct Search {
 impl Search {
     fn below(plan: &LogicalPlan) -> Self {
         use TreeNodeRecursion::{Continue, Stop};
-        let search = plan
-            .apply_with_subqueries(|it| Ok(if mentions(it, is_outer) { Stop } else { Continue }));
+        let search = plan.apply_with_subqueries_dyn(&mut |it| {
+            Ok(if mentions(it, is_outer) { Stop } else { Continue })
+        });
         Self { numbers_rows: matches!(search, Ok(Stop)), keys_series: false }
     }
 }

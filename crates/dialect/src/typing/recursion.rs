@@ -14,6 +14,7 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
 use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, RecursiveQuery};
+use pivotwell_visit::PlanWalks;
 
 use super::implicit::Meeting;
 use super::keys::{self, field_has_spellings};
@@ -99,7 +100,7 @@ fn holding(own: &DataType, next: &DataType) -> Result<DataType> {
 
 /// `step`, with the last round of the query called `name` having these types and marks, and then the `keys`.
 fn reading(step: LogicalPlan, name: &str, own: &[Field], keys: &[FieldRef]) -> Result<LogicalPlan> {
-    let retyped = step.transform_up_with_subqueries(|node| {
+    let retyped = step.transform_up_with_subqueries_dyn(&mut |node| {
         let LogicalPlan::TableScan(scan) = &node else { return Ok(Transformed::no(node)) };
         let provider = source_as_provider(&scan.source).ok();
         let rounds = provider.as_ref().and_then(|it| it.downcast_ref::<CteWorkTable>());

@@ -1,8 +1,8 @@
 //! The operators and functions of text and bytes.
 
 use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::tree_node::TreeNodeRecursion::{Continue, Stop};
-use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions::string::expr_fn::rtrim;
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -10,6 +10,7 @@ use datafusion::logical_expr::{
     Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit, when,
 };
 use pivotwell_protocol::SqlState;
+use pivotwell_visit::{PlanWalks, TreeNode};
 
 use super::expr::{binary, coerce, convert};
 use super::implicit::{Meeting, is_quoted};
@@ -59,7 +60,7 @@ fn is_varchar(value: &Expr, schema: &DFSchema) -> bool {
 pub fn has_characters(plan: &LogicalPlan) -> bool {
     let is_cast =
         |it: &Expr| matches!(it, Expr::ScalarFunction(call) if call.func == *TO_CHARACTER);
-    let search = plan.apply_with_subqueries(|node| {
+    let search = plan.apply_with_subqueries_dyn(&mut |node| {
         let is_read = node.inputs().is_empty()
             && node.schema().fields().iter().any(|it| padded_width(it).is_some());
         Ok(if is_read || mentions(node, is_cast) { Stop } else { Continue })

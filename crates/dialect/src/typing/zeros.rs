@@ -7,9 +7,10 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, FieldRef};
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, NullEquality, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
+use pivotwell_visit::{PlanWalks, TreeNode};
 
 use super::expr::convert;
 use super::implicit::is_quoted;
@@ -38,7 +39,7 @@ pub fn can_show(plan: &LogicalPlan) -> bool {
 /// The planner gives a set operation the types of its first input.
 fn hides_one_in_set(plan: &LogicalPlan) -> bool {
     let is_numeric = |it: &FieldRef| may_be_numeric(it.data_type());
-    let search = plan.apply_with_subqueries(|node| {
+    let search = plan.apply_with_subqueries_dyn(&mut |node| {
         let is_set = match node {
             LogicalPlan::Join(join) => join.null_equality == NullEquality::NullEqualsNull,
             other => matches!(other, LogicalPlan::Union(_)),
@@ -58,7 +59,7 @@ fn any_part(
     kind: impl Fn(&Expr) -> bool + Copy,
     test: impl Fn(&Expr, &DFSchema) -> bool,
 ) -> bool {
-    let search = plan.apply_with_subqueries(|node| {
+    let search = plan.apply_with_subqueries_dyn(&mut |node| {
         let schema = mentions(node, kind).then(|| input_schema(node)).transpose()?;
         Ok(stop_if(schema.is_some_and(|it| mentions(node, |part| kind(part) && test(part, &it)))))
     });

@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, DFSchema, ExprSchema, Result as Planned, ScalarValue};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_visit::{PlanWalks, TreeNode};
 
 use super::StoredView;
 use crate::algebra::{columns, named, project};
@@ -72,7 +73,7 @@ pub fn of_view(plan: LogicalPlan, view: &StoredView) -> Planned<LogicalPlan> {
 /// Fails if the rows of a view's `plan` depend on a lost column.
 pub fn check_none_lost(view: &str, plan: &LogicalPlan) -> Result<()> {
     let mut needed = lost_among(plan.schema());
-    let _ = plan.apply_with_subqueries(|node| {
+    let _ = plan.apply_with_subqueries_dyn(&mut |node| {
         needed = needed.take().or_else(|| lost_and_read(node));
         Ok(TreeNodeRecursion::Continue)
     });
@@ -102,7 +103,7 @@ fn lost_and_read(node: &LogicalPlan) -> Option<String> {
         Expr::SetComparison(test) => lost_among(test.subquery.subquery.schema()),
         _ => None,
     };
-    let _ = node.apply_expressions(|expr| {
+    let _ = node.apply_expressions_dyn(&mut |expr| {
         if matches!(node, Projection(_)) && is_passed_on(expr) {
             return Ok(TreeNodeRecursion::Continue);
         }

@@ -21,6 +21,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, Query};
 use pivotwell_protocol::{Error, Result};
+use pivotwell_visit::PlanWalks;
 
 use super::{STAND_INS, Use, UsedViews, columns, name_in, relations_in};
 use crate::barrier::{self, conceal};
@@ -162,7 +163,7 @@ fn stand_in(node: &LogicalPlan) -> Option<(&TableScan, StandIn)> {
 
 /// Puts in the place of each stand-in what it stands for.
 fn unseal(plan: LogicalPlan) -> Planned<LogicalPlan> {
-    let replace = |node: LogicalPlan| {
+    let mut replace = |node: LogicalPlan| {
         let Some((scan, StandIn { source, .. })) = stand_in(&node) else {
             return Ok(Transformed::no(node));
         };
@@ -180,7 +181,7 @@ fn unseal(plan: LogicalPlan) -> Planned<LogicalPlan> {
         };
         Ok(Transformed::yes(plan))
     };
-    crate::limits::with_deep_stack(|| Ok(plan.transform_up_with_subqueries(replace)?.data))
+    crate::limits::with_deep_stack(|| Ok(plan.transform_up_with_subqueries_dyn(&mut replace)?.data))
 }
 
 fn as_statement(query: Box<Query>) -> Statement {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::Session;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DFSchemaRef, Result, internal_err};
 use datafusion::execution::{
     SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext,
@@ -40,6 +40,7 @@ use itertools::Itertools;
 use pivotwell_dialect::{Attempt, defer_errors, field_has_spellings};
 use pivotwell_protocol::ColumnId;
 use pivotwell_runtime::exec::Exec;
+use pivotwell_visit::{PlanWalks, TreeNode};
 
 use self::unseen::Seen;
 use super::project::ProjectExec;
@@ -121,7 +122,7 @@ fn with_our_kernels(node: LogicalPlan) -> Result<LogicalPlan> {
         return Ok(node);
     }
     let names = NamePreserver::new(&node);
-    let changed = node.map_expressions(|expr| {
+    let changed = node.map_expressions_dyn(&mut |expr| {
         let name = names.save(&expr);
         let changed = expr.transform_down(|part| match is_ours(&part) {
             true => enclose(&part, &input).map(Transformed::yes),

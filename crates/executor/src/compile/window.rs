@@ -17,7 +17,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::{concat, concat_batches, partition};
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Result, ScalarValue, internal_err, not_impl_err};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -36,6 +36,7 @@ use pivotwell_exchange::compact_bytes;
 use pivotwell_operators::join::widest_row;
 use pivotwell_protocol::{ColumnId, Window};
 use pivotwell_runtime::exec::{Batches, Exec};
+use pivotwell_visit::TreeNode;
 
 use self::frames::Column;
 pub(super) use self::frames::Partition;

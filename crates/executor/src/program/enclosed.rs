@@ -6,7 +6,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, DFSchema, ExprSchema, Result};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
@@ -16,6 +16,7 @@ use datafusion::physical_expr::PhysicalExpr;
 use itertools::Itertools;
 use pivotwell_dialect::Attempt;
 use pivotwell_runtime::batch::batch_of;
+use pivotwell_visit::TreeNode;
 
 /// `expr`, with each attempt in it ready to be evaluated.
 pub fn with_attempts(expr: Expr, input: &DFSchema) -> Result<Expr> {

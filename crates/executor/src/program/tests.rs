@@ -1,6 +1,7 @@
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{ColumnarValue, Volatility, create_udf, lit};
 use pivotwell_protocol::SqlState;
+use pivotwell_visit::TreeNode;
 
 use super::*;
 

@@ -13,13 +13,14 @@ use arrow::array::{Array, ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBa
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{FilterBuilder, FilterPredicate};
 use arrow::datatypes::{DataType, SchemaRef};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Result, internal_datafusion_err, internal_err};
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use parking_lot::Mutex;
+use pivotwell_visit::TreeNode;
 
 use super::Scan;
 use super::stored_form::{codes, expand};
@@ -84,7 +85,7 @@ impl Filter {
     fn new(all: &SchemaRef, predicate: &Arc<dyn PhysicalExpr>) -> Result<Self> {
         let mut fields: Vec<_> = collect_columns(predicate).iter().map(Column::index).collect();
         fields.sort_unstable();
-        let rebound = predicate.clone().transform(|expr| {
+        let rebound = predicate.clone().transform_up(|expr| {
             let Some(column) = expr.downcast_ref::<Column>() else {
                 return Ok(Transformed::no(expr));
             };

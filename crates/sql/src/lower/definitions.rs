@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, SchemaRef};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Column as Reference, DFSchema, Result};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::{Expr, binary_expr, cast, lit};
@@ -14,6 +14,7 @@ use pivotwell_dialect::barrier::is_leakproof;
 use pivotwell_executor::effects::checked_operation;
 use pivotwell_planner::query;
 use pivotwell_protocol::{ColumnId, ExprId, TableId, TableSample, Value, ZoneKey};
+use pivotwell_visit::TreeNode;
 
 use super::spans;
 use crate::selectivity::{Estimator, Profile};

@@ -3,11 +3,12 @@
 use std::collections::HashMap;
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 use itertools::Itertools;
 use pivotwell_dialect::split_sample;
+use pivotwell_visit::TreeNode;
 
 use super::address;
 use crate::tables::{PinnedTable, Selection};

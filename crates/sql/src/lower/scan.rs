@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::new_null_array;
 use arrow::datatypes::Schema;
 use datafusion::catalog::cte_worktable::CteWorkTable;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{
     DFSchema, Result, ScalarValue, internal_datafusion_err, internal_err, not_impl_err,
 };
@@ -20,6 +20,7 @@ use pivotwell_planner::query::{self, ListedFile, Relation};
 use pivotwell_protocol::{Bytes, Rows, TableId};
 use pivotwell_runtime::batch::batch_of;
 use pivotwell_runtime::zones;
+use pivotwell_visit::TreeNode;
 
 use super::snapshot::Snapshot;
 use super::{Lowering, Node, address, resolve};

@@ -13,7 +13,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Column, DFSchema, JoinType, NullEquality, Result};
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_conjunction};
@@ -22,6 +22,7 @@ use itertools::Itertools;
 use pivotwell_dialect::computed_once;
 use pivotwell_planner::query::Relation;
 use pivotwell_protocol::ColumnId;
+use pivotwell_visit::TreeNode;
 
 use super::scan::projected;
 use super::{Lowering, Node, address};

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use arrow::compute::concat_batches;
 use datafusion::catalog::cte_worktable::CteWorkTable;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::datasource::{TableProvider, source_as_provider};
 use datafusion::execution::SessionState;
@@ -17,6 +17,7 @@ use futures::TryStreamExt;
 use pivotwell_dialect::raise;
 use pivotwell_protocol::{Bytes, Error, SqlState};
 use pivotwell_runtime::batch::batch_of;
+use pivotwell_visit::TreeNode;
 
 use super::address;
 use crate::tables::PinnedTable;

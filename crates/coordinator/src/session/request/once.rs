@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::datasource::{MemTable, provider_as_source};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{
@@ -13,6 +13,7 @@ use datafusion::logical_expr::{
 use futures::TryStreamExt;
 use pivotwell_dialect::computed_once;
 use pivotwell_executor::compile::run_locally;
+use pivotwell_visit::{PlanWalks, TreeNode};
 
 /// `plan`, with a table in the place of each marked query.
 pub(super) async fn with_marked_computed(
@@ -24,13 +25,13 @@ pub(super) async fn with_marked_computed(
         let (schema, rows) = (batches.schema(), batches.try_collect().await?);
         let table = provider_as_source(Arc::new(MemTable::try_new(schema, vec![rows])?));
         let scan = LogicalPlanBuilder::scan(alias.clone(), table, None)?.build()?;
-        let replace = |node| match node {
+        let mut replace = |node| match node {
             LogicalPlan::SubqueryAlias(copy) if copy.alias == alias => {
                 Ok(Transformed::yes(scan.clone()))
             }
             other => Ok(Transformed::no(other)),
         };
-        plan = plan.transform_down_with_subqueries(replace)?.data;
+        plan = plan.transform_down_with_subqueries_dyn(&mut replace)?.data;
     }
     Ok(plan)
 }
@@ -52,7 +53,7 @@ pub(super) fn without_unwanted(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// Parents are visited first, so the last one has none inside it.
 fn innermost_marked(plan: &LogicalPlan) -> Result<Option<SubqueryAlias>> {
     let mut last = None;
-    plan.apply_with_subqueries(|node| {
+    plan.apply_with_subqueries_dyn(&mut |node| {
         if let (LogicalPlan::SubqueryAlias(marked), Some(_)) = (node, computed_once(node)) {
             last = Some(marked.clone());
         }
