@@ -43,5 +43,5 @@ A list of extensions to read skipped `.c000` in silence. Looking inside each odd
 request a query, and would take a file with a damaged start for a note. So the list now names what is
 skipped, and all else must be readable. A managed folder is told by the names that a listing shows anyway.
 
-The fuzzer's last run is in [the tests' README](../tests/README.md#other-long-runs). Without a checksum,
+The fuzzer's last run is in [the log of runs](test-runs.md#other-long-runs). Without a checksum,
 a changed value [within its bounds](bugs/f32-damage-without-a-checksum.md) is just another value, and nothing can tell.

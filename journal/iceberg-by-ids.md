@@ -32,4 +32,4 @@ code than the check that refused it.
 A wrong guess: we expected the crate's transforms to be off before 1970, and drew nearly half of all dates
 from there. They never were.
 
-The last runs are in [the tests' README](../tests/README.md#other-long-runs).
+The last runs are in [the log of runs](test-runs.md#other-long-runs).

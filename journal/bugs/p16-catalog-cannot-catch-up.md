@@ -24,7 +24,7 @@ commit and its telling would have broken that chain for good, and it would have 
 are read from the catalog, from wherever a disk's archive ends, have neither fault.
 
 Each record was first a file in `tables`. The checker rightly took those for leftovers, so the archive is now one file.
-The runs of `tests.checker.writes.upkeep` in `tests/README.md` came before that change.
+The runs of `tests.checker.writes.upkeep` in `journal/test-runs.md` came before that change.
 
 Catching up unasked was rejected. No node can tell a lost catalog from one that is mislaid or still in use, and two
 catalogs that were both believed would each delete the other's files.

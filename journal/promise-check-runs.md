@@ -1,0 +1,472 @@
+# Runs of the independent check of the promises
+
+[Its README](../tests/promises/README.md) has the commands and the scenarios. Files named here are in `tests/promises/`.
+
+## Verdicts
+
+The latest 110 runs were on one loaded machine, all but one on a new seed, and **105 held**. No answer was wrong, no confirmed write was lost, and no worker
+passed its budget. The 2,487 errors that the documents allow, 2,229 of them with their coordinator's death, are each still a retry for a client.
+
+| Commit | Runs | Statements | Answers equal to DuckDB's | Writes | Pivots | Faults | Broken |
+|---|---:|---:|---:|---:|---:|---:|---|
+| `9c4f370` | 8 | 12,096 | 2,048 | 4,663 | 11,909 | 274 | |
+| `fdbcb37` | 27 | 22,781 | 3,692 | 8,002 | 21,800 | 835 | Three, each by errors that the documents do not allow: notes 10 to 12 under [the runs](#runs) |
+| `db2ad4d` | 10 | 15,274 | 2,382 | 5,674 | 14,667 | 361 | |
+| `cf65854`+ | 6 | 6,097 | 1,116 | 2,480 | 6,704 | 168 | |
+| `df2411f` | 24 | 32,731 | 5,012 | 12,751 | 31,831 | 763 | One, by p49, which has been mended since |
+| `1f7532c` | 35 | 46,933 | 7,055 | 17,626 | 45,485 | 972 | One, by the full disk of a query with `adaptive = off` |
+
+`fdbcb37` and `1f7532c` met every scenario, but the latter's `long` and `long_alone` had just 90 s, so they met few faults. None of these runs used `--tamper`.
+Those of `fdbcb37` were made four at a time on twelve cores, beside the checker's, by someone who wrote none of the fixes. `storm` 7102, which had shown p49, held.
+At `e536284`, before them, all 23 runs had held.
+
+The 25 runs that had shown a bug at `2a11e0a` were made again, 16 on `a12c702` and 9 on `c15d34a`. None showed its old bug. `coordinators` 13 showed p42, and held once that was fixed.
+
+[The list](../tests/promises/PROMISES.md) has a verdict for each promise and each admitted limit. Of the 127, 26 are broken by open bugs, 52 held in the
+random runs and 21 in a scene, and 28 are mended by the word of their bugs' tests.
+
+### Errors that the documents allow
+
+The first 66 runs at `2a11e0a` had 1,899 in 116,809 statements, and their causes are not on record. So eight of those runs were made again with
+each program and today's judge: `lossy` 90, `coordinators` 13, `mixed` 11, `storm` 41, `database` 17, `disks` 152, `long` 31 and `long_alone` 72.
+
+| Cause | `2a11e0a`: 8,727 statements, 214 faults | `8357d6a`: 8,831 statements, 223 faults | `a12c702`: 8,321 statements, 211 faults |
+|---|---:|---:|---:|
+| Its coordinator died | 430 | 476 | 416 |
+| The catalog's answer was lost | 86 | 0 | 0 |
+| The catalog's database was away | 19 | 13 | 16 |
+| Its coordinator was silent for 10 s | 3 | 9 | 5 |
+| A driver was sent on to another coordinator | 7 | 3 | 8 |
+| There were fewer workers than copies | 6 | 0 | 0 |
+| The client did not wait for its login | 5 | 6 | 5 |
+| The shell gave up a silent coordinator in a write | 0 | 0 | 1 |
+| All | 556 | 507 | 451 |
+
+The first row grows with the time for which coordinators are down, since the clients go on sending.
+
+### Loss of power
+
+`power.py` stops an ext4 as a pulled plug would, and each time checks that a file which was not synced is gone. With every sync made to do
+nothing, by `LD_PRELOAD`, `power` with seed 5118 lost its tables and the judge said so. A first try of that held, because the restarted nodes
+had not been given the library. Not shown: a disk that lies about its syncs, a torn sector, and PostgreSQL's own loss of power.
+
+### Many workers
+
+All on one machine that other work also used. The earlier runs of `crowd` are among [the runs](#runs). Those with m8's fix were made by its
+author, on builds from before its rebase. **`crowd` has not been run on 1,000.**
+
+| Workers | Commit | Test | Result |
+|---|---|---|---|
+| 64 | `8357d6a` | `test_many_workers.py` | All six passed. A first try failed by a mistake of the test: it wanted a pivot with `adaptive = off`. |
+| 240 | `b56c9ae` | The same, on 8 cores | All six passed. No join changed its strategy twice, and the highest peak was 207 of 256 MiB. |
+| 64 | `8357d6a` | m3's long test | **Failed** in its control, by a timeout, while the storm of note 4 had the machine. |
+| 1,000 | `8357d6a` | The same, on 16 cores | **Failed.** No 53200, but links changed 12,000 times with none cut, and the first scan after the cancel passed its 120 s. |
+| 1,000 | `f500a1b` | The same, with m7's fix | **Failed** by its limit of 600 s, after 63 of its 100 scans. All were right, and links changed 300 times. Another such cluster ran beside it for two minutes. |
+| 1,000 | With m8's fix | The same | Passed, in 439 s. |
+| 240 | A first draft of that fix | `crowd`, seed 5120, on 8 cores | **Broken**: twice, not all workers were active within 120 s. No statement hung. |
+| 240 | A second draft, and the fix | The same | Both held, with 354 and 450 statements. It had been 72. |
+| 240 | With m8's fix | The same with `--kinds kill slow`, and the P-384 certificates of `04ec524` | Held, with 225 statements. |
+| 240 | With m8's and a19's | `crowd`, seed 6102, on 8 cores | Held, with 608 statements and 17 faults. |
+| 64 | With m8's fix | `crowd`, seed 6101 | **Broken** by one `53100` in 734 statements. With `adaptive = off` and a table said to be 1,000 times too small, the plan makes 1.85 billion rows. All else held. |
+| 64 | The same | `test_many_workers.py` | Five passed. The unordered split **failed to set its scene**: in five tries no busy worker missed a pivot. All five answers were exact. |
+| 240 | The same | The same, on 8 cores | All six passed. The highest peak was 191 of 256 MiB. |
+| 1,000 | The same | The same, on 16 cores | Thrash and the three wrong-way broadcasts passed, with a peak of 157 of 256 MiB. It was **stopped** after ten minutes in the unordered split. Three answers had been exact through 30 s pauses, cuts and restarts, but no busy worker had missed a pivot. |
+| 1,000 | With m8's and a19's | The ordered split, on 16 cores | Passed. Busy workers missed three pivots, and the peak was 160 of 256 MiB. |
+| 64 | `df2411f` | The three splits that stop busy workers before the pivot | All passed. Four to six workers held old work for 30 s while a join changed, once after 154,323 rows had streamed. The highest peak was 189 of 256 MiB. |
+| 240 | `df2411f` | The same, on 8 cores | All passed, with 28 exact answers and a peak of 203 of 256 MiB. In mid-stream it took 24 of its 40 seeds to set the scene. |
+
+### Scenes
+
+At `df2411f` `test_systemd.py` passed, three times of three.
+
+At `04ec524` all 39 of `test_directed.py` passed. At `8357d6a` 28 of 31 had. One found k44. The others were mistakes of the tests, and passed once mended:
+an overflow in the referee's own query, and an answer that outgrew its worker's disk and then led to too few takeovers. p28 was found by reading,
+and confirmed with a worker of `2a11e0a`.
+
+## Runs
+
+Every run is here, the latest commit first. Faults were begun for 90 s unless it says otherwise. "Allowed" counts the errors that a fault
+may cause by the documents. A ‡ marks runs by an author of the fixes, whose counts were not kept. A § marks the check exactly as it was first written, with its own judge. A † marks the check as it was before it had transactions, views, aggregates and the last four scenarios.
+A + marks a developer's build of that commit with `d7019ed`, `1a2ffa9` and `f6f54b0` before their rebase. "A draft" is an unnamed build from about the time of `62337f8`. No forgery of `--tamper` was missed.
+
+| Commit | Scenario | Seed | Statements | Faults | Allowed | Result |
+|---|---|---|---|---|---|---|
+| `9c4f370` | `mixed` | 7400 | 1,439 | 20 | 9 | held |
+| `9c4f370` | `coordinators` | 7401 | 1,523 | 17 | 10 | held |
+| `9c4f370` | `storm` | 7402 | 1,935 | 82 | 26 | held |
+| `9c4f370` | `database` | 7403 | 1,043 | 32 | 1 | held |
+| `9c4f370` | `recoveries` | 7404 | 1,867 | 32 | 7 | held |
+| `9c4f370` | `power_shared` | 7405 | 1,227 | 45 | 77 | held |
+| `9c4f370` | `lossy` | 7406 | 1,446 | 20 | 3 | held |
+| `9c4f370` | `workers` | 7407 | 1,616 | 26 | 0 | held |
+| `fdbcb37` | `storm` | 7102 | 988 | 74 | 25 | held |
+| `fdbcb37` | `long` `--seconds 200` | 7200 | 466 | 4 | 25 | **broken**: p52 (10) |
+| `fdbcb37` | `long_alone` `--seconds 200` | 7201 | 131 | 5 | 2 | **broken**: p51 (11) |
+| `fdbcb37` | `recoveries` | 7202 | 1,212 | 33 | 9 | held |
+| `fdbcb37` | `mixed` | 7203 | 453 | 17 | 5 | held |
+| `fdbcb37` | `database` | 7204 | 422 | 20 | 11 | held |
+| `fdbcb37` | `backups` | 7205 | 1,153 | 14 | 3 | held |
+| `fdbcb37` | `coordinators` | 7206 | 1,103 | 25 | 9 | held |
+| `fdbcb37` | `lossy` | 7207 | 938 | 19 | 3 | held |
+| `fdbcb37` | `blackout` | 7208 | 617 | 30 | 47 | held |
+| `fdbcb37` | `power_shared` | 7209 | 658 | 39 | 115 | held |
+| `fdbcb37` | `disks` | 7210 | 855 | 34 | 0 | held |
+| `fdbcb37` | `types` | 7211 | 873 | 56 | 33 | held |
+| `fdbcb37` | `retirements` | 7212 | 1,063 | 31 | 0 | held |
+| `fdbcb37` | `workers` | 7213 | 878 | 27 | 0 | held |
+| `fdbcb37` | `alone` | 7214 | 316 | 16 | 30 | held |
+| `fdbcb37` | `spills` | 7215 | 875 | 36 | 0 | held |
+| `fdbcb37` | `power` | 7216 | 618 | 40 | 134 | held |
+| `fdbcb37` | `storm` | 7217 | 740 | 70 | 21 | held |
+| `fdbcb37` | `one_worker` | 7218 | 814 | 18 | 0 | held |
+| `fdbcb37` | `relays` | 7219 | 1,085 | 36 | 0 | held |
+| `fdbcb37` | `crowd` | 7220 | 892 | 35 | 0 | held |
+| `fdbcb37` | `calm` `--seconds 45` | 7221 | 741 | 1 | 0 | held |
+| `fdbcb37` | `mixed`§ | 7240 | 745 | 25 | 8 | **broken**: p53 (12) |
+| `fdbcb37` | `storm`§ | 7241 | 1,035 | 78 | 12 | held |
+| `fdbcb37` | `lossy`§ | 7242 | 1,423 | 19 | 9 | held |
+| `fdbcb37` | `disks`§ | 7243 | 1,687 | 33 | 0 | held |
+| Just before `fdbcb37`‡ | `database` | 7301 | | | | held |
+| Just before `fdbcb37`‡ | `recoveries` | 7302 | | | | held |
+| `db2ad4d` | `retirements` | 7130 | 2,386 | 38 | 0 | held |
+| `db2ad4d` | `mixed` | 7131 | 1,178 | 22 | 5 | held |
+| `db2ad4d` | `lossy` | 7132 | 1,643 | 28 | 13 | held |
+| `db2ad4d` | `storm` | 7133 | 1,382 | 75 | 22 | held |
+| `db2ad4d` | `recoveries` | 7134 | 1,735 | 36 | 11 | held |
+| `db2ad4d` | `database` | 7135 | 670 | 24 | 4 | held |
+| `db2ad4d` | `backups` | 7136 | 2,110 | 18 | 4 | held |
+| `db2ad4d` | `power` | 7137 | 1,211 | 44 | 141 | held |
+| `db2ad4d` | `alone` | 7138 | 876 | 21 | 33 | held |
+| `db2ad4d` | `types` | 7139 | 2,083 | 55 | 20 | held |
+| `cf65854`+ | `recoveries` | 7124 | 1,621 | 31 | 16 | held |
+| `cf65854`+ | `backups` | 7125 | 1,468 | 15 | 7 | held |
+| `cf65854`+ | `database` | 7126 | 590 | 24 | 10 | held |
+| `cf65854`+ | `coordinators` | 7127 | 517 | 22 | 3 | held |
+| `cf65854`+ | `blackout` | 7128 | 486 | 27 | 28 | held |
+| `cf65854`+ | `power_shared` | 7129 | 1,415 | 49 | 148 | held |
+| `df2411f` | `workers` | 7100 | 1,546 | 27 | 0 | held |
+| `df2411f` | `types` | 7101 | 1,787 | 57 | 41 | held |
+| `df2411f` | `storm` | 7102 | 1,172 | 71 | 29 | **broken**: p49 (9) |
+| `df2411f` | `mixed` | 7103 | 916 | 25 | 52 | held |
+| `df2411f` | `recoveries` | 7104 | 1,434 | 30 | 5 | held |
+| `df2411f` | `backups` | 7105 | 1,855 | 17 | 0 | held |
+| `df2411f` | `database` | 7106 | 635 | 24 | 7 | held |
+| `df2411f` | `coordinators` | 7107 | 1,485 | 24 | 3 | held |
+| `df2411f` | `blackout` | 7108 | 740 | 28 | 52 | held |
+| `df2411f` | `power_shared` | 7109 | 912 | 43 | 113 | held |
+| `df2411f` | `retirements` | 7110 | 2,307 | 28 | 0 | held |
+| `df2411f` | `lossy` | 7111 | 1,706 | 23 | 5 | held |
+| `df2411f` | `spills` | 7112 | 1,653 | 39 | 0 | held |
+| `df2411f` | `disks` | 7113 | 1,633 | 32 | 0 | held |
+| `df2411f` | `power` | 7114 | 1,120 | 38 | 146 | held |
+| `df2411f` | `alone` | 7115 | 601 | 23 | 24 | held |
+| `df2411f` | `crowd` | 7116 | 2,006 | 33 | 3 | held |
+| `df2411f` | `relays` | 7117 | 2,124 | 66 | 0 | held |
+| `df2411f` | `one_worker` | 7118 | 1,690 | 18 | 0 | held |
+| `df2411f` | `recoveries` | 7119 | 1,521 | 29 | 5 | held |
+| `df2411f` | `backups` | 7120 | 1,467 | 16 | 3 | held |
+| `df2411f` | `database` | 7121 | 844 | 21 | 5 | held |
+| `df2411f` | `mixed` | 7122 | 829 | 20 | 27 | held |
+| `df2411f` | `blackout` | 7123 | 748 | 31 | 105 | held |
+| `1f7532c` | `mixed` | 7000 | 1,180 | 26 | 27 | held |
+| `1f7532c` | `storm` | 7001 | 1,658 | 75 | 24 | held |
+| `1f7532c` | `coordinators` | 7002 | 1,533 | 32 | 16 | held |
+| `1f7532c` | `workers` | 7003 | 1,868 | 28 | 0 | held |
+| `1f7532c` | `disks` | 7004 | 1,905 | 35 | 0 | held |
+| `1f7532c` | `types` | 7005 | 1,676 | 62 | 18 | held |
+| `1f7532c` | `database` | 7006 | 548 | 22 | 10 | held |
+| `1f7532c` | `lossy` | 7007 | 1,824 | 26 | 4 | held |
+| `1f7532c` | `blackout` | 7008 | 867 | 31 | 61 | held |
+| `1f7532c` | `alone` | 7009 | 1,094 | 20 | 21 | held |
+| `1f7532c` | `one_worker` | 7010 | 1,676 | 16 | 0 | held |
+| `1f7532c` | `retirements` | 7011 | 2,338 | 36 | 0 | held |
+| `1f7532c` | `backups` | 7012 | 1,969 | 17 | 7 | held |
+| `1f7532c` | `recoveries` | 7013 | 1,557 | 34 | 1 | held |
+| `1f7532c` | `relays` | 7014 | 2,245 | 61 | 0 | held |
+| `1f7532c` | `spills` | 7015 | 1,303 | 36 | 0 | held |
+| `1f7532c` | `power` | 7016 | 1,095 | 41 | 153 | held |
+| `1f7532c` | `power_shared` | 7017 | 998 | 31 | 140 | held |
+| `1f7532c` | `long` | 7018 | 388 | 3 | 15 | held |
+| `1f7532c` | `long_alone` | 7019 | 131 | 4 | 5 | held |
+| `1f7532c` | `crowd` | 7020 | 1,288 | 33 | 0 | **broken**: one `53100` with `adaptive = off` (8) |
+| `1f7532c` | `calm` | 7021 | 2,405 | 1 | 0 | held |
+| `1f7532c` | `mixed`§ | 7022 | 813 | 24 | 6 | held |
+| `1f7532c` | `storm`§ | 7023 | 1,507 | 80 | 19 | held |
+| `1f7532c` | `coordinators`§ | 7024 | 703 | 16 | 6 | held |
+| `1f7532c` | `workers`§ | 7025 | 1,768 | 32 | 0 | held |
+| `1f7532c` | `disks`§ | 7026 | 1,782 | 24 | 0 | held |
+| `1f7532c` | `database`§ | 7027 | 619 | 29 | 4 | held |
+| `1f7532c` | `lossy`§ | 7028 | 1,541 | 21 | 6 | held |
+| `1f7532c` | `blackout`§ | 7029 | 717 | 30 | 46 | held |
+| `1f7532c` | `alone`§ | 7030 | 1,007 | 23 | 174 | held |
+| `1f7532c` | `one_worker`§ | 7031 | 967 | 15 | 0 | held |
+| `1f7532c` | `long`§ | 7032 | 1,445 | 3 | 0 | held |
+| `1f7532c` | `long_alone`§ | 7033 | 207 | 4 | 0 | held |
+| `1f7532c` | `calm`§ | 7034 | 2,311 | 1 | 0 | held |
+| `e536284` | `long_alone` `--seconds 60` | 6202 | 96 | 2 | 1 | held |
+| `e536284` | `crowd` `--seconds 60` | 6203 | 2,145 | 42 | 4 | held |
+| `e536284` | `long` `--seconds 60` | 6201 | 1,891 | 3 | 19 | held |
+| `e536284` | `mixed` `--seconds 60 --tamper` | 6204 | 888 | 21 | 14 | held |
+| `e536284` | `recoveries` `--seconds 60` | 6205 | 1,343 | 19 | 3 | held |
+| `e536284` | `coordinators` | 13 | 1,170 | 25 | 10 | held |
+| `e536284` | `power` `--seconds 60` | 6206 | 1,067 | 32 | 109 | held |
+| `e536284` | `storm` `--seconds 60` | 6207 | 1,212 | 56 | 7 | held |
+| `e536284` | `database` `--seconds 60` | 6208 | 639 | 16 | 6 | held |
+| `e536284` | `lossy` `--seconds 60` | 6209 | 1,336 | 14 | 2 | held |
+| `e536284` | `coordinators` `--seconds 60` | 6210 | 850 | 13 | 5 | held |
+| `e536284` | `spills` `--seconds 60` | 6212 | 1,515 | 26 | 0 | held |
+| `e536284` | `types` `--seconds 60` | 6211 | 1,168 | 37 | 18 | held |
+| `e536284` | `blackout` `--seconds 60` | 6213 | 687 | 21 | 21 | held |
+| `e536284` | `backups` `--seconds 60` | 6214 | 2,047 | 12 | 10 | held |
+| `e536284` | `retirements` `--seconds 60` | 6215 | 1,745 | 31 | 0 | held |
+| `e536284` | `disks` `--seconds 60` | 6216 | 1,823 | 25 | 0 | held |
+| `e536284` | `relays` `--seconds 60` | 6218 | 2,267 | 46 | 0 | held |
+| `e536284` | `alone` `--seconds 60` | 6217 | 942 | 20 | 36 | held |
+| `e536284` | `one_worker` `--seconds 60` | 6221 | 1,493 | 15 | 0 | held |
+| `e536284` | `workers` `--seconds 60` | 6220 | 1,707 | 16 | 0 | held |
+| `e536284` | `power_shared` `--seconds 60` | 6219 | 1,295 | 37 | 89 | held |
+| `e536284` | `calm` `--seconds 30 --mib 192` | 6222 | 886 | 1 | 0 | held |
+| `c15d34a` | `recoveries` | 6101 | 1,548 | 35 | 0 | held |
+| `c15d34a` | `backups` | 6103 | 1,409 | 19 | 8 | held |
+| `c15d34a` | `power` | 6102 | 909 | 39 | 95 | held |
+| `c15d34a` | `blackout` | 6105 | 459 | 29 | 25 | held |
+| `c15d34a` | `retirements` | 6104 | 1,607 | 31 | 0 | held |
+| `c15d34a` | `storm` | 103 | 1,307 | 77 | 14 | held |
+| `c15d34a` | `storm` | 132 | 1,101 | 75 | 21 | held |
+| `c15d34a` | `storm` | 141 | 1,148 | 77 | 28 | held |
+| `c15d34a` | `database` | 133 | 404 | 16 | 5 | held |
+| `c15d34a` | `calm` `--mib 192 --seconds 60` | 170 | 1,181 | 1 | 0 | held |
+| `c15d34a` | `storm` `--mib 192` | 141 | 1,302 | 73 | 27 | held |
+| `c15d34a` | `workers` `--mib 192` | 142 | 1,434 | 32 | 0 | held |
+| `c15d34a` | `mixed` `--mib 192` | 143 | 826 | 20 | 5 | held |
+| `c15d34a` | `coordinators` `--mib 192` | 144 | 530 | 21 | 11 | held |
+| `c15d34a` | `types` | 6106 | 1,885 | 63 | 22 | held |
+| `c15d34a` | `spills` `--mib 192` | 6107 | 1,613 | 43 | 0 | held |
+| `c15d34a` | `relays` `--mib 192` | 6108 | 2,912 | 64 | 0 | held |
+| `c15d34a` | `types` `--mib 192` | 6109 | 1,823 | 58 | 29 | held |
+| `c15d34a` | `power_shared` | 6110 | 1,742 | 45 | 112 | held |
+| `a12c702` | `long` `--seconds 200` | 36 | 1,646 | 4 | 430 | held |
+| `a12c702` | `long` `--seconds 200` | 31 | 1,211 | 5 | 387 | held |
+| `a12c702` | `long_alone` `--seconds 200` | 72 | 114 | 4 | 5 | held |
+| `a12c702` | `long_alone` `--seconds 200` | 74 | 219 | 5 | 0 | held |
+| `a12c702` | `lossy` | 90 | 1,541 | 20 | 9 | held |
+| `a12c702` | `coordinators` | 13 | 1,069 | 25 | 10 | **broken**: p42 |
+| `a12c702` | `mixed` | 11 | 1,077 | 21 | 12 | held |
+| `a12c702` | `storm` | 41 | 1,287 | 76 | 17 | held |
+| `a12c702` | `database` | 17 | 692 | 27 | 11 | held |
+| `a12c702` | `disks` | 152 | 1,330 | 33 | 0 | held |
+| `a12c702` | `lossy` | 91 | 1,183 | 18 | 6 | held |
+| `a12c702` | `lossy` | 92 | 1,197 | 22 | 8 | held |
+| `a12c702` | `lossy` | 93 | 1,216 | 19 | 1 | held |
+| `a12c702` | `storm` | 44 | 994 | 83 | 31 | held |
+| `a12c702` | `storm` | 51 | 1,017 | 75 | 14 | held |
+| `a12c702` | `storm` | 101 | 1,202 | 82 | 21 | held |
+| `04ec524` | `recoveries` | 6002 | 1,899 | 26 | 11 | held |
+| `04ec524` | `mixed` `--tamper` | 6001 | 1,264 | 28 | 12 | held |
+| `04ec524` | `types` | 6022 | 1,247 | 57 | 34 | held |
+| `04ec524` | `power` | 6003 | 653 | 31 | 149 | held |
+| `04ec524` | `spills` | 6004 | 995 | 41 | 0 | held |
+| `04ec524` | `storm` | 6005 | 1,163 | 80 | 24 | held |
+| `04ec524` | `database` | 6006 | 586 | 27 | 4 | held |
+| `04ec524` | `lossy` | 6007 | 1,366 | 21 | 7 | held |
+| `04ec524` | `coordinators` | 6008 | 788 | 19 | 8 | held |
+| `04ec524` | `blackout` | 6009 | 569 | 27 | 96 | held |
+| `04ec524` | `backups` | 6010 | 1,936 | 19 | 9 | held |
+| `04ec524` | `retirements` | 6011 | 2,291 | 29 | 0 | held |
+| `04ec524` | `disks` | 6012 | 1,987 | 28 | 0 | held |
+| `04ec524` | `alone` | 6013 | 847 | 24 | 58 | held |
+| `04ec524` | `relays` | 6014 | 2,305 | 56 | 0 | held |
+| `04ec524` | `power_shared` | 6015 | 1,231 | 43 | 94 | held |
+| `04ec524` | `workers` | 6016 | 2,097 | 23 | 0 | held |
+| `04ec524` | `one_worker` | 6017 | 2,051 | 21 | 0 | held |
+| `04ec524` | `long` `--seconds 200` | 6018 | 382 | 4 | 19 | held |
+| `04ec524` | `long_alone` `--seconds 200` | 6019 | 220 | 5 | 4 | held |
+| `04ec524` | `calm` `--seconds 45` | 6021 | 1,149 | 1 | 0 | held |
+| `04ec524` | `mixed`§ | 6041 | 885 | 29 | 8 | held |
+| `04ec524` | `storm`§ | 6042 | 1,334 | 70 | 10 | held |
+| `04ec524` | `lossy`§ | 6043 | 2,041 | 18 | 10 | held |
+| `04ec524` | `disks`§ | 6044 | 1,553 | 26 | 0 | held |
+| `04ec524` | `crowd` | 6020 | 1,421 | 28 | 9 | **broken**, by the judge: one 53100 with adaptation off (6) |
+| `04ec524` | `long` `--seconds 200` | 36 | 2,006 | 4 | 463 | held |
+| `04ec524` | `long` `--seconds 200` | 31 | 1,433 | 5 | 399 | held |
+| `04ec524` | `crowd` | 6020 | | | | a first try, **stopped** before any node had started: DuckDB took minutes for an answer |
+| `04ec524` | `coordinators` `--seconds 60`, with clocks that jump | 6030 | 919 | 19 | 5 | **broken**, by a fault that nothing promises to bear (7) |
+| `386fe7c` | `calm` `--seconds 30 --mib 192` | 5519 | | 0 | | **broken**: c32. Seeds 5515 to 5518, which came before it, held. |
+| `386fe7c` | `power` `--seconds 60` | 5503 | 672 | 27 | 83 | held |
+| `386fe7c` | `recoveries` `--seconds 60` | 5502 | 1,015 | 22 | 0 | held |
+| `386fe7c` | `mixed` `--seconds 60 --tamper` | 5504 | 505 | 18 | 22 | held |
+| `386fe7c` | `backups` `--seconds 60` | 5505 | 852 | 15 | 7 | held |
+| `386fe7c` | `storm` `--seconds 60` | 5506 | 897 | 54 | 10 | held |
+| `386fe7c` | `long` `--seconds 200` | 5501 | 247 | 4 | 26 | held |
+| `386fe7c` | `coordinators` `--seconds 60` | 5507 | 822 | 12 | 3 | held |
+| `386fe7c` | `disks` `--seconds 60` | 5508 | 1,179 | 13 | 0 | held |
+| `386fe7c` | `database` `--seconds 60` | 5509 | 163 | 10 | 5 | held |
+| `386fe7c` | `lossy` `--seconds 60` | 5510 | 868 | 15 | 3 | held |
+| `386fe7c` | `blackout` `--seconds 60` | 5511 | 368 | 20 | 19 | held |
+| `386fe7c` | `retirements` `--seconds 60` | 5512 | 1,037 | 21 | 0 | held |
+| `386fe7c` | `spills` `--seconds 60` | 5514 | 682 | 29 | 0 | held |
+| `386fe7c` | `relays` `--seconds 60` | 5513 | 1,126 | 36 | 0 | held |
+| `923d6eb` | `mixed` | 5403 | 1,589 | 29 | 4 | held |
+| `923d6eb` | `power` | 5402 | 1,219 | 40 | 113 | held |
+| `923d6eb` | `recoveries` | 5401 | 1,783 | 38 | 6 | held |
+| `b56c9ae` | `power` | 5302 | 872 | 34 | 100 | held |
+| `b56c9ae` | `recoveries` | 5301 | 1,397 | 26 | 12 | held |
+| `b56c9ae` | `backups` | 5303 | 1,509 | 17 | 8 | held |
+| `b56c9ae` | `power_shared` | 5304 | 703 | 30 | 161 | held |
+| `b56c9ae` | `blackout` | 5109 | 362 | 29 | 62 | held |
+| `b56c9ae` | `lossy` | 5305 | 897 | 19 | 0 | held |
+| `b56c9ae` | `recoveries` | 5306 | 1,006 | 31 | 9 | held |
+| `b56c9ae` | `alone` | 5307 | 681 | 21 | 294 | held |
+| `b56c9ae` | `spills` | 5202 | 1,108 | 34 | 0 | held |
+| `b56c9ae` | `retirements` | 5308 | 1,293 | 34 | 0 | held |
+| `b56c9ae` | `database` | 5309 | 570 | 25 | 6 | held |
+| `b56c9ae` | `disks` | 5310 | 1,113 | 34 | 0 | held |
+| `b56c9ae` | `crowd` `--workers 240` | 5120 | 72 | 6 | 0 | **broken**: m8, on eight cores |
+| `b56c9ae` | `crowd` `--workers 240 --kinds kill slow` | 5120 | 95 | 7 | 1 | **broken**: the same |
+| `f500a1b` | `workers` `--mib 192` | 5203 | 1,228 | 30 | 0 | held |
+| `f500a1b` | `spills` | 5202 | 1,509 | 35 | 0 | **broken**: c22, whose fix came later |
+| `f500a1b` | `mixed` | 5201 | 639 | 19 | 2 | held |
+| `8357d6a` | `calm` `--mib 192 --seconds 60` | 170 | 1,262 | 1 | 0 | held |
+| `8357d6a` | `mixed` `--tamper` | 5101 | 1,114 | 26 | 5 | held |
+| `8357d6a` | `storm` | 5102 | 1,564 | 71 | 19 | held |
+| `8357d6a` | `database` | 5103 | 474 | 24 | 11 | held |
+| `8357d6a` | `lossy` | 5104 | 1,923 | 21 | 11 | held |
+| `8357d6a` | `crowd` | 5119 |  |  |  | not run: a mistake in the new workload, which DuckDB refused |
+| `8357d6a` | `coordinators` | 5105 | 995 | 23 | 15 | held |
+| `8357d6a` | `power` | 5118 | 1,067 | 42 | 155 | **broken**: p29 |
+| `8357d6a` | `disks` | 5106 | 1,506 | 28 | 0 | held |
+| `8357d6a` | `backups` | 5107 | 2,006 | 16 | 5 | held |
+| `8357d6a` | `retirements` | 5108 | 2,071 | 36 | 0 | held |
+| `8357d6a` | `blackout` | 5109 | 733 | 32 | 42 | **broken**: p31 |
+| `8357d6a` | `alone` | 5110 | 585 | 13 | 263 | held |
+| `8357d6a` | `relays` | 5111 | 1,716 | 41 | 0 | held |
+| `8357d6a` | `crowd` | 5119 | 1,144 | 32 | 3 | held |
+| `8357d6a` | `spills` | 5112 | 1,683 | 40 | 0 | held |
+| `8357d6a` | `workers` | 5113 | 1,523 | 27 | 0 | held |
+| `8357d6a` | `one_worker` | 5114 | 1,572 | 21 | 0 | held |
+| `8357d6a` | `calm` `--seconds 45` | 5115 | 1,132 | 1 | 0 | held |
+| `8357d6a` | `long` `--seconds 200` | 5116 | 1,554 | 4 | 444 | **broken**: p32 |
+| `8357d6a` | `long_alone` `--seconds 200` | 5117 | 340 | 7 | 1 | held |
+| `8357d6a` | `storm` `--mib 192` | 141 | 1,600 | 81 | 20 | held |
+| `8357d6a` | `workers` `--mib 192` | 142 | 1,688 | 29 | 0 | held |
+| `8357d6a` | `mixed` `--mib 192` | 143 | 879 | 20 | 7 | held |
+| `8357d6a` | `coordinators` `--mib 192` | 144 | 472 | 20 | 15 | held |
+| `8357d6a` | `lossy` | 90 | 416 | 18 | 4 | held |
+| `8357d6a` | `crowd` `--workers 240` | 5120 |  |  |  | **stopped** in a storm of probes, and not judged (4) |
+| `8357d6a` | `coordinators` | 13 | 1,044 | 25 | 12 | **broken**: p35 |
+| `8357d6a` | `mixed` | 11 | 1,118 | 25 | 68 | held |
+| `8357d6a` | `storm` | 41 | 1,995 | 91 | 17 | held |
+| `8357d6a` | `database` | 17 | 902 | 25 | 10 | held |
+| `8357d6a` | `disks` | 152 | 1,778 | 30 | 0 | held |
+| `8357d6a` | `lossy` | 91 | 1,679 | 18 | 2 | held |
+| `8357d6a` | `storm` | 44 | 1,749 | 77 | 36 | held |
+| `8357d6a` | `storm` | 51 | 1,625 | 74 | 22 | held |
+| `8357d6a` | `database` | 133 | 514 | 17 | 7 | held |
+| `8357d6a` | `lossy` | 92 | 1,570 | 22 | 5 | held |
+| `8357d6a` | `storm` | 101 | 1,350 | 76 | 26 | held |
+| `8357d6a` | `storm` | 103 | 1,549 | 73 | 16 | held |
+| `8357d6a` | `power_shared` | 5121 | 977 | 43 | 124 | held |
+| `8357d6a` | `storm` | 132 | 1,428 | 70 | 20 | held |
+| `8357d6a` | `lossy` | 93 | 1,571 | 19 | 2 | held |
+| `8357d6a` | `storm` | 141 | 1,354 | 73 | 18 | held |
+| `8357d6a` | `long_alone` `--seconds 200` | 72 | 118 | 4 | 6 | held |
+| `8357d6a` | `long_alone` `--seconds 200` | 74 | 224 | 5 | 0 | held |
+| `8357d6a` | `long` `--seconds 200` | 31 | 1,460 | 5 | 390 | held |
+| `8357d6a` | `long` `--seconds 200` | 36 | 1,859 | 4 | 465 | held |
+| `8357d6a`‡ | `mixed` `--seconds 60` | 4101 | | | | held |
+| `8357d6a`‡ | `one_worker` `--seconds 60` | 4102 | | | | held |
+| `8357d6a`‡ | `disks` `--seconds 60` | 4103 | | | | held |
+| `8357d6a`‡ | `coordinators` `--seconds 60` | 4104 | | | | held |
+| `8357d6a`‡ | `storm` `--seconds 60` | 4105 | | | | held |
+| `8357d6a`‡ | `blackout` `--seconds 60` | 4106 | | | | held |
+| `8357d6a`‡ | `database` `--seconds 60` | 4107 | | | | held |
+| `8357d6a`‡ | `lossy` `--seconds 60` | 4108 | | | | held |
+| `8357d6a`‡ | `relays` `--seconds 60` | 4109 | | | | held |
+| `8357d6a`‡ | `backups` `--seconds 60` | 4110 | | | | held |
+| `8357d6a`‡ | `retirements` `--seconds 60` | 4111 | | | | held |
+| `8357d6a`‡ | `workers` `--seconds 60` | 4112 | | | | held |
+| `6c1cb1c` | `long` `--seconds 200` | 3101 | 346 | 4 | 16 | held |
+| `6c1cb1c` | `long_alone` `--seconds 200` | 3102 | 478 | 6 | 1 | held |
+| `6c1cb1c` | `mixed` `--tamper` | 3103 | 886 | 21 | 3 | held |
+| `6c1cb1c` | `backups` `--tamper` | 3104 | 2,637 | 23 | 1 | held |
+| `6c1cb1c` | `database` | 3105 | 670 | 21 | 3 | held |
+| `6c1cb1c` | `lossy` | 3106 | 1,945 | 22 | 6 | held |
+| `6c1cb1c` | `coordinators` | 3107 | 962 | 29 | 12 | held |
+| `6c1cb1c` | `disks` | 3108 | 1,524 | 33 | 0 | held |
+| `6c1cb1c` | `relays` | 3109 | 3,499 | 54 | 0 | held |
+| `6c1cb1c` | `retirements` | 3110 | 2,219 | 35 | 0 | held |
+| `6c1cb1c` | `spills` | 3111 | 2,418 | 40 | 0 | **broken**: one query, whose spills were damaged twelve times (3) |
+| `6c1cb1c` | `storm` | 3112 | 2,072 | 86 | 19 | held |
+| `6c1cb1c` | `blackout` | 3113 | 806 | 27 | 52 | held |
+| `6c1cb1c` | `alone` | 3114 | 453 | 16 | 59 | held |
+| `6c1cb1c` | `workers` | 3115 | 2,023 | 31 | 0 | held |
+| `6c1cb1c` | `one_worker` | 3116 | 2,277 | 20 | 0 | held |
+| `6c1cb1c` | `calm` `--seconds 45` | 3117 | 1,512 | 1 | 0 | held |
+| `49f1c6e` | `long` `--seconds 200` | 2101 | 4,619 | 5 | 24 | held |
+| `49f1c6e` | `long_alone` `--seconds 200` | 2102 | 385 | 6 | 1 | held |
+| `49f1c6e` | `mixed` `--tamper` | 2103 | 1,225 | 20 | 10 | held |
+| `49f1c6e` | `backups` `--tamper` | 2104 | 2,716 | 16 | 2 | held |
+| `3219d91` | `storm` `--seconds 60` | 1401 | 1,233 | 54 | 14 | held |
+| `3219d91` | `backups` `--seconds 60` | 1402 | 1,520 | 16 | 0 | **broken**: p21 |
+| `3219d91` | `database` `--seconds 60` | 1403 | 394 | 11 | 4 | **broken**: p23 |
+| `62337f8` | `mixed`† `--tamper` | 1101 | 480 | 16 | 71 | held |
+| `62337f8` | `one_worker`† | 1102 | 1,340 | 18 | 0 | held |
+| `62337f8` | `coordinators`† | 1103 | 704 | 29 | 3 | held |
+| `62337f8` | `disks`† | 1104 | 1,682 | 19 | 3 | **broken**: a mistake of the judge (1). Its excused 53000s were p22 |
+| `62337f8` | `workers`† | 1105 | 1,592 | 22 | 0 | **broken**: the same mistake (1) |
+| `62337f8` | `storm`† | 1106 | 1,363 | 89 | 9 | held |
+| `62337f8` | `blackout`† | 1107 | 680 | 29 | 72 | held |
+| `62337f8` | `database`† | 1108 | 753 | 31 | 2 | **broken**: p23 |
+| `62337f8` | `lossy`† | 1109 | 1,624 | 23 | 91 | held |
+| `62337f8` | `alone`† | 1110 | 822 | 24 | 172 | held |
+| `62337f8` | `long`† `--seconds 200` | 1111 | 3,174 | 4 | 9 | held |
+| `62337f8` | `long_alone`† `--seconds 200` | 1112 | 160 | 5 | 5 | held |
+| `62337f8` | `calm`† `--seconds 45` | 1113 | 1,096 | 1 | 0 | held |
+| `62337f8` | `mixed` `--tamper` | 1201 | 652 | 16 | 3 | **broken**: p23, p25 |
+| `62337f8` | `backups` `--tamper` | 1202 | 1,515 | 16 | 3 | **broken**: p21, and a mistake of the workload (2) |
+| `62337f8` | `lossy` | 1203 | 1,531 | 18 | 95 | **broken**: p24 |
+| `62337f8` | `relays` | 1204 | 1,791 | 47 | 0 | **broken**: the same mistake (2) |
+| `62337f8` | `retirements` | 1205 | 1,799 | 39 | 0 | held |
+| `62337f8` | `spills` | 1206 | 1,780 | 39 | 0 | **broken**: p24, and a task whose spills were damaged twelve times (3) |
+| `62337f8` | `coordinators` | 1207 | 1,107 | 31 | 14 | held |
+| `62337f8` | `disks` | 1208 | 1,639 | 25 | 0 | held |
+| a draft | `backups` `--seconds 25 --tamper` | 2 | 479 | 7 | 0 | **broken**: p21 |
+| a draft | `relays` `--seconds 40` | 4 | 598 | 24 | 0 | held |
+| a draft | `retirements` `--seconds 40` | 6 | 679 | 19 | 0 | held |
+| a draft | `spills` `--seconds 40` | 8 | 780 | 20 | 0 | held |
+| `2a11e0a` | `spills` `--seconds 60` | 1302 | 1,730 | 28 | 0 | **broken**: as it should be: one wrong answer, and transactions that were seen in part |
+| `2a11e0a` | `power` | 5118 | 1,786 | 44 | 123 | **broken**, as it should be: transactions, and p29 |
+| `2a11e0a` | `lossy` | 90 | 1,107 | 20 | 95 | **broken**, as it should be (5) |
+| `2a11e0a` | `coordinators` | 13 | 854 | 25 | 8 | **broken**, as it should be (5) |
+| `2a11e0a` | `mixed` | 11 | 1,000 | 21 | 21 | **broken**, as it should be (5) |
+| `2a11e0a` | `storm` | 41 | 1,535 | 83 | 11 | **broken**, as it should be (5) |
+| `2a11e0a` | `database` | 17 | 886 | 25 | 9 | **broken**, as it should be (5) |
+| `2a11e0a` | `disks` | 152 | 1,457 | 31 | 0 | **broken**, as it should be (5) |
+| `2a11e0a` | `long` `--seconds 200` | 31 | 1,746 | 5 | 407 | **broken**, as it should be (5) |
+| `2a11e0a` | `long_alone` `--seconds 200` | 72 | 142 | 4 | 5 | **broken**, as it should be (5) |
+
+p21 to p25, p29, p31, p32, p35, p42, p49, p51 to p53 and m8 were found here. [The journal](bugs/) tells of each.
+
+1. A commit now looks for a rival's keys in a query of its own, and the judge took that query's row for the write's. It now reads only the write's rows.
+2. A query had two columns named `count`, which `COPY TO` rightly refuses. One has another name now.
+3. The scenario damages spill files on all workers for many seconds on end. A task that fails twelve times ends its query with XX001, and no row is wrong.
+   That is c22.
+4. After groups of workers had been cut off, the 240 took 27 cores for four minutes and opened 1.26 million connections, long after the last
+   fault. They also filled the kernel's table of tracked connections, which the check needed for its cuts and which then dropped packets. So
+   the run cannot tell the engine's part (m7) from the check's. `crowd` now tracks none.
+5. For the count of allowed errors before the fixes. That program has no transactions, which breaks several promises.
+6. Under false statistics, plan version 1 joined `scans` to itself first, which makes 1.8 billion rows, and the session had `adaptive = off`. The query filled a
+   worker's 2 GiB and ended in the error that E2 promises. With adaptation on, its other three runs took under 7 s. The judge knows no excuse for a 53100, and was given none.
+   It is not a bug: that session had turned off what mends such a plan, no answer was wrong, and no other query failed.
+7. A preloaded library moved each process's wall clock every 6 s, by up to two days. No answer was wrong, no write was lost and no lease ran out by it. Times in
+   the log were out of order, and two queries that were taken over got 57014, since the new owner took them to be over 12 hours old (p43).
+8. One read of 1,288 statements, with `adaptive = off` and `file_statistics = off`, needed 1.8 of a worker's 2 GiB of disk. It looks like note 6, but
+   its plan was not inspected. All else held.
+9. Two of four workers were draining when a coordinator was restarted. It had never seen them, so it gave up writes of three copies after 2 s, with 53000.
+   That is p49, whose fix came later.
+10. A coordinator was cut off from all workers for 73 s, just as a transaction was to commit. The documents allow it to fail after 45 s. But it failed
+    once the workers were back, with 40001 and "the write has lost every copy of a new file", and no copy was lost. The transaction is in neither table. That is p52.
+11. The only coordinator was paused for 70 s, and nothing else was struck. The workers' pings give up after 60 to 70 s, so all four joined anew and their outputs
+    counted as lost. A streaming query over a window with ties ended as in p18, after 85,654 right rows. That is p51.
+12. Two seconds after an isolation of 5 s, one of three coordinators took the database to have lost commits, and started again. The database had no standby,
+    had last crashed 25 s before, and alarmed no other coordinator. Nine statements failed, which breaks C7. No answer was wrong and no write was lost. That is p53.
