@@ -1,5 +1,5 @@
 // What the coordinator sends. Moments are milliseconds since 1970, by the coordinator's clock.
-// A picture is described in crates/protocol/src/picture.rs.
+// A profile is described in crates/protocol/src/profile.rs.
 
 export interface Overview {
   user: string;
@@ -39,7 +39,7 @@ export interface Query {
 export interface QueryDetail {
   query: Query;
   pivots: Pivot[];
-  picture: Picture | null;
+  picture: Profile | null;
 }
 
 export interface Pivot {
@@ -60,7 +60,7 @@ export interface Progress {
   slices_known: number;
 }
 
-export interface Picture {
+export interface Profile {
   began_at: number;
   progress: Progress;
   plans: PlanGraph[];

@@ -20,9 +20,9 @@ interface View {
 /** Two such plans can be read side by side, so the first and the latest are shown unasked. */
 const isSmall = (plan: PlanGraph) => plan.nodes.filter((node) => node.kind === "scan").length <= 5;
 
-export function Plans({ detail: { query, picture, pivots } }: { detail: QueryDetail }) {
+export function Plans({ detail: { query, picture: profile, pivots } }: { detail: QueryDetail }) {
   const [chosen, setView] = useState<View>();
-  const plans = picture?.plans ?? [];
+  const plans = profile?.plans ?? [];
   const latest = plans.length - 1;
   const view = chosen ?? (latest > 0 && plans.every(isSmall) ? { left: 0 } : {});
   const right = view.right ?? latest;

@@ -14,7 +14,7 @@ import { Timeline } from "./Timeline";
 export function QueryPage({ id }: { id: number }) {
   const { data: detail, error } = useQueryDetail(id);
   if (!detail) return <main>{error && <ProblemNote problem={problemOf(error)} />}</main>;
-  const { query, picture, pivots } = detail;
+  const { query, picture: profile, pivots } = detail;
   return (
     <main>
       <Heading query={query} />
@@ -41,7 +41,7 @@ export function QueryPage({ id }: { id: number }) {
         />
       </div>
       {!query.concealed && <Plans detail={detail} />}
-      {picture && <Timeline picture={picture} pivots={pivots} />}
+      {profile && <Timeline profile={profile} pivots={pivots} />}
     </main>
   );
 }

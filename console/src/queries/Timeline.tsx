@@ -2,7 +2,7 @@
 
 import * as Plot from "@observablehq/plot";
 import { useCallback } from "react";
-import type { AttemptSpan, Fault, Picture, Pivot, StageSpan } from "../api/types";
+import type { AttemptSpan, Fault, Profile, Pivot, StageSpan } from "../api/types";
 import { duration, exact, plural } from "../format";
 import { Chart, TIP } from "../parts/Chart";
 import { Legend } from "../parts/Controls";
@@ -16,9 +16,9 @@ const COLOURS = {
 };
 const MARGINS = { marginLeft: 230, marginRight: 96, marginTop: 26, marginBottom: 28 };
 
-export function Timeline({ picture, pivots }: { picture: Picture; pivots: Pivot[] }) {
-  const { attempts, attempts_in_all, faults, faults_in_all } = picture.timeline;
-  const options = useCallback((width: number) => chart(picture, pivots, width), [picture, pivots]);
+export function Timeline({ profile, pivots }: { profile: Profile; pivots: Pivot[] }) {
+  const { attempts, attempts_in_all, faults, faults_in_all } = profile.timeline;
+  const options = useCallback((width: number) => chart(profile, pivots, width), [profile, pivots]);
   const sampled = attempts.length < attempts_in_all;
   return (
     <section className="card" aria-label="Timeline">
@@ -98,7 +98,7 @@ function gather(pivots: Pivot[], beganAt: number, near: number) {
   });
 }
 
-function chart({ timeline, began_at }: Picture, pivots: Pivot[], width: number): Plot.PlotOptions {
+function chart({ timeline, began_at }: Profile, pivots: Pivot[], width: number): Plot.PlotOptions {
   const firstAttempt = ({ id, launched }: StageSpan) =>
     timeline.attempts.find((attempt) => attempt.stage === id)?.began ?? launched;
   const stages = bandsOf(timeline.stages.toSorted((a, b) => firstAttempt(a) - firstAttempt(b)));

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Database, Durability, QueryChange, Row, Transaction, patiently, values};
 pub use recent::Shown;
-pub use retention::{Retention, SavedPicture};
+pub use retention::{Retention, SavedProfile};
 
 /// How many query ids one synced write reserves. A restart skips the unused ones.
 const IDS_RESERVED_AT_ONCE: u64 = 1000;

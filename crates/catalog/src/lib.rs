@@ -48,7 +48,7 @@ pub use database::PATIENCE;
 pub use database::address::has_password;
 pub use database::{SQLITE_WRITER_COMMAND, patiently, serve_as_sqlite_writer};
 pub use history::{
-    AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedPicture, Shown,
+    AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedProfile, Shown,
 };
 pub use manifests::{
     Change, Checked, ColumnRule, Constraints, Entry, Layout, Manifest, Manifests, Relisting,

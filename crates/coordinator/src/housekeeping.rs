@@ -1,4 +1,4 @@
-//! What a coordinator does for the history in the background: it saves pictures, and prunes.
+//! What a coordinator does for the history in the background: it saves profiles, and prunes.
 
 use std::time::Duration;
 
@@ -22,9 +22,9 @@ pub async fn run(
 ) {
     let save = |running_too| {
         let driver = driver.clone();
-        attempt("save pictures", move || driver.save_pictures(running_too))
+        attempt("save profiles", move || driver.save_profiles(running_too))
     };
-    // One loop saves both, so that a query's last picture is never replaced by an earlier one.
+    // One loop saves both, so that a query's last profile is never replaced by an earlier one.
     let saving = async {
         let rounds = SAVE_RUNNING.div_duration_f64(SAVE_ENDED) as usize;
         for round in (1..=rounds).cycle() {

@@ -75,8 +75,8 @@ impl OperationFlags {
     }
 
     pub fn retention(&self) -> Retention {
-        let (queries, pictures) = (self.history_queries, self.history_plans);
-        Retention { age: DAY * self.history_days, queries, pictures }
+        let (queries, profiles) = (self.history_queries, self.history_plans);
+        Retention { age: DAY * self.history_days, queries, profiles }
     }
 
     pub fn limits(&self) -> Limits {

@@ -1,6 +1,6 @@
 //! Each test states what the catalog says and what is true, and names the pivot that must follow.
 
-mod pictures;
+mod profiles;
 
 mod wide;
 

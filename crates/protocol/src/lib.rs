@@ -9,7 +9,7 @@ mod identity;
 mod ids;
 mod limits;
 mod message;
-pub mod picture;
+pub mod profile;
 mod settings;
 mod sketch;
 mod slice;

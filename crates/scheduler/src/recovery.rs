@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_planner::Planner;
-use pivotwell_protocol::picture::AttemptOutcome;
+use pivotwell_protocol::profile::AttemptOutcome;
 use pivotwell_protocol::{
     ALL_BUCKETS, AttemptId, Blocks, Error, ExchangeId, Failure, Join, JoinId, Order, SqlState,
     StageId, Step, Task, WorkerId,

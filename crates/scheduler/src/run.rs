@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pivotwell_planner::{Command, Planner};
-use pivotwell_protocol::picture::AttemptOutcome;
+use pivotwell_protocol::profile::AttemptOutcome;
 use pivotwell_protocol::{
     Adaptation, AttemptId, Counts, Error, Failure, Finished, Order, Payer, PlanVersion, QueryId,
     Result, Term, Totals, WorkerId,

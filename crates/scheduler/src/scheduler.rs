@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_planner::Capacity;
-use pivotwell_protocol::picture::{Picture, Progress};
+use pivotwell_protocol::profile::{Profile, Progress};
 use pivotwell_protocol::{
     Error, Hello, Order, Payer, QueryId, Report, SqlState, Term, Totals, UserLimits, WorkerId,
 };
@@ -148,8 +148,8 @@ impl Scheduler {
     }
 
     /// A running query, as of the last step.
-    pub fn picture(&self, query: QueryId) -> Option<Picture> {
-        self.running.get(&query).and_then(|run| run.trace.picture(&run.planner, self.now))
+    pub fn profile(&self, query: QueryId) -> Option<Profile> {
+        self.running.get(&query).and_then(|run| run.trace.profile(&run.planner, self.now))
     }
 
     fn handle(&mut self, event: Event, actions: &mut Vec<Action>) {

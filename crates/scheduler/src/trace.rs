@@ -1,4 +1,4 @@
-//! What a query remembers for its [`Picture`]. Nothing is decided by it.
+//! What a query remembers for its [`Profile`]. Nothing is decided by it.
 //!
 //! It grows with the query's stages, workers and running attempts, and never with the attempts that
 //! have ended: of those it keeps an even sample, another of the failures, and each stage's slowest.
@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pivotwell_planner::{Command, Planner, Versions};
-use pivotwell_protocol::picture::{
-    AttemptOutcome, AttemptSpan, Fault, Picture, Progress, StageSpan, Timeline,
+use pivotwell_protocol::profile::{
+    AttemptOutcome, AttemptSpan, Fault, Profile, Progress, StageSpan, Timeline,
 };
 use pivotwell_protocol::{AttemptId, PlanVersion, StageId, WorkerId};
 
@@ -157,7 +157,7 @@ impl Trace {
     }
 
     /// `None` if the query never started.
-    pub fn picture(&self, planner: &Planner, now: Duration) -> Option<Picture> {
+    pub fn profile(&self, planner: &Planner, now: Duration) -> Option<Profile> {
         let began = self.began?;
         let seconds = |at: Duration| at.saturating_sub(began).as_micros() as f64 / 1e6;
         let stages = self.stages.iter().map(|(&id, stage)| {
@@ -189,7 +189,7 @@ impl Trace {
             faults_in_all: self.faults_in_all,
         };
         let plans = self.versions.graphs(planner);
-        Some(Picture { progress: planner.slices(), plans, timeline })
+        Some(Profile { progress: planner.slices(), plans, timeline })
     }
 
     /// In the order in which they began.

@@ -1,6 +1,6 @@
-//! What bounds the history, and the pictures that are kept beside it.
+//! What bounds the history, and the profiles that are kept beside it.
 //!
-//! A query goes together with its adaptations and its picture, and never before it has ended.
+//! A query goes together with its adaptations and its profile, and never before it has ended.
 //! Pruning is done in short transactions, and is safe if two coordinators do it at once.
 
 use std::time::Duration;
@@ -17,24 +17,24 @@ pub struct Retention {
     pub age: Duration,
     pub queries: u64,
     /// So many of the notable ones, and as many of the others, which cannot crowd those out.
-    pub pictures: u64,
+    pub profiles: u64,
 }
 
-pub struct SavedPicture {
+pub struct SavedProfile {
     pub query: QueryId,
     pub notable: bool,
     pub json: String,
 }
 
 impl Catalog {
-    /// Replaces earlier pictures of the same queries.
-    pub fn save_pictures(&self, pictures: &[SavedPicture]) -> Result<()> {
+    /// Replaces earlier profiles of the same queries.
+    pub fn save_profiles(&self, profiles: &[SavedProfile]) -> Result<()> {
         let now = Utc::now();
-        let row = |it: &SavedPicture| {
+        let row = |it: &SavedProfile| {
             let packed = zstd::bulk::compress(it.json.as_bytes(), 1).map_err(Error::internal)?;
             Ok(values![it.query, it.notable, now, packed])
         };
-        let rows = pictures.iter().map(row).collect::<Result<Vec<_>>>()?;
+        let rows = profiles.iter().map(row).collect::<Result<Vec<_>>>()?;
         self.database().write_rows(Durability::Soon, |db| {
             let saving = "INSERT INTO pictures VALUES ($1, $2, $3, $4) ON CONFLICT (query_id)
                  DO UPDATE SET notable = excluded.notable, saved_at = excluded.saved_at,
@@ -43,7 +43,7 @@ impl Catalog {
         })
     }
 
-    pub fn picture(&self, query: QueryId) -> Result<Option<String>> {
+    pub fn profile(&self, query: QueryId) -> Result<Option<String>> {
         let reading = "SELECT json FROM pictures WHERE query_id = $1";
         let packed = self.database().read(|db| db.value::<Vec<u8>>(reading, &values![query]))?;
         let unpack = |packed: Vec<u8>| std::io::read_to_string(zstd::Decoder::new(&*packed)?);
@@ -55,7 +55,7 @@ impl Catalog {
         for notable in [false, true] {
             let surplus = "SELECT query_id FROM pictures WHERE notable = $1
                  ORDER BY saved_at DESC, query_id DESC LIMIT $3 OFFSET $2";
-            let parameters = values![notable, retention.pictures, QUERIES_AT_ONCE];
+            let parameters = values![notable, retention.profiles, QUERIES_AT_ONCE];
             self.remove(surplus, &parameters, &["pictures"])?;
         }
         let first_surplus: Option<i64> = self.database().read(|db| {

@@ -127,15 +127,15 @@ fn pruning_takes_the_oldest_with_all_that_is_theirs_and_spares_the_running() {
             let save = Save { pivots: vec![(1, pivot(2))], ..Save::default() };
             catalog.record_now(Term::first(query), QueryChange::Save(save)).unwrap();
             catalog.record_now(Term::first(query), end(Totals::default(), None)).unwrap();
-            let picture = SavedPicture { query, notable: query <= ids[3], json: "{}".into() };
-            catalog.save_pictures(&[picture]).unwrap();
+            let profile = SavedProfile { query, notable: query <= ids[3], json: "{}".into() };
+            catalog.save_profiles(&[profile]).unwrap();
         }
         let day = std::time::Duration::from_secs(86_400);
-        let mut retention = Retention { age: day, queries: 3, pictures: 1 };
+        let mut retention = Retention { age: day, queries: 3, profiles: 1 };
         assert_eq!(catalog.prune_history(&retention), Ok(2));
         assert_eq!(catalog.adaptations(0..u64::MAX, 10).unwrap().len(), 3);
-        let pictured = ids.iter().filter(|&&id| catalog.picture(id).unwrap().is_some());
-        assert_eq!(pictured.collect::<Vec<_>>(), [&ids[3], &ids[5]]);
+        let profiled = ids.iter().filter(|&&id| catalog.profile(id).unwrap().is_some());
+        assert_eq!(profiled.collect::<Vec<_>>(), [&ids[3], &ids[5]]);
         retention.age = Default::default();
         assert_eq!(catalog.prune_history(&retention), Ok(3));
         assert_eq!(all(&catalog)[0].id, ids[0]);

@@ -1,7 +1,7 @@
-//! The pictures of queries: drawn on demand while they run, and kept in the catalog afterwards.
+//! The profiles of queries: drawn on demand while they run, and kept in the catalog afterwards.
 //!
 //! A query's end costs it one insertion here. Drawing and saving happen later, for many at once,
-//! so a coordinator that is killed loses the pictures of its last moment, and nothing else.
+//! so a coordinator that is killed loses the profiles of its last moment, and nothing else.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,16 +9,16 @@ use std::time::{Duration, Instant};
 
 use chrono::Utc;
 use parking_lot::Mutex;
-use pivotwell_catalog::SavedPicture;
+use pivotwell_catalog::SavedProfile;
 use pivotwell_planner::Planner;
-use pivotwell_protocol::picture::{Picture, Progress};
+use pivotwell_protocol::profile::{Profile, Progress};
 use pivotwell_protocol::{Error, QueryId, Result};
 use pivotwell_scheduler::Trace;
 use serde::Serialize;
 
 use super::Driver;
 
-/// While this many wait for the catalog, further queries leave no picture.
+/// While this many wait for the catalog, further queries leave no profile.
 const MAX_UNSAVED: usize = 4096;
 /// A query that has taken this long, or met a fault, is one that somebody may ask about.
 const NOTABLE: Duration = Duration::from_secs(1);
@@ -40,7 +40,7 @@ struct Dated {
     /// Milliseconds since 1970.
     began_at: f64,
     #[serde(flatten)]
-    picture: Picture,
+    profile: Profile,
 }
 
 impl ProfileCache {
@@ -63,21 +63,21 @@ impl Driver {
     }
 
     /// As JSON. That of another coordinator's query is as old as its last saving.
-    pub fn picture(&self, query: QueryId) -> Result<Option<String>> {
+    pub fn profile(&self, query: QueryId) -> Result<Option<String>> {
         match self.draw(query)? {
-            Some(picture) => Ok(Some(picture.json)),
-            None => self.catalog.picture(query),
+            Some(profile) => Ok(Some(profile.json)),
+            None => self.catalog.profile(query),
         }
     }
 
-    /// Saves the pictures of the queries that have ended, and if `running_too`, of the long ones.
-    pub fn save_pictures(&self, running_too: bool) -> Result<()> {
+    /// Saves the profiles of the queries that have ended, and if `running_too`, of the long ones.
+    pub fn save_profiles(&self, running_too: bool) -> Result<()> {
         let ended: Vec<_> = self.profile_cache.unsaved.lock().keys().copied().collect();
         let running =
             if running_too { self.scheduler.lock().older_than(NOTABLE) } else { Vec::new() };
         let drawn = ended.iter().chain(&running).filter_map(|&query| self.draw(query).transpose());
-        let saved = drawn.collect::<Result<Vec<_>>>().and_then(|pictures| {
-            if pictures.is_empty() { Ok(()) } else { self.catalog.save_pictures(&pictures) }
+        let saved = drawn.collect::<Result<Vec<_>>>().and_then(|profiles| {
+            if profiles.is_empty() { Ok(()) } else { self.catalog.save_profiles(&profiles) }
         });
         for query in ended {
             let removed = self.profile_cache.unsaved.lock().remove(&query);
@@ -87,22 +87,22 @@ impl Driver {
         saved
     }
 
-    fn draw(&self, query: QueryId) -> Result<Option<SavedPicture>> {
+    fn draw(&self, query: QueryId) -> Result<Option<SavedProfile>> {
         let ended = self.profile_cache.unsaved.lock().get(&query).cloned();
         let drawing = std::panic::AssertUnwindSafe(|| match ended {
-            Some(ended) => Some((ended.trace.picture(&ended.planner, ended.at)?, ended.at)),
+            Some(ended) => Some((ended.trace.profile(&ended.planner, ended.at)?, ended.at)),
             None => {
                 let scheduler = self.scheduler.lock();
-                Some((scheduler.picture(query)?, scheduler.now()))
+                Some((scheduler.profile(query)?, scheduler.now()))
             }
         });
-        let Ok(Some((picture, at))) = std::panic::catch_unwind(drawing) else { return Ok(None) };
-        let timeline = &picture.timeline;
+        let Ok(Some((profile, at))) = std::panic::catch_unwind(drawing) else { return Ok(None) };
+        let timeline = &profile.timeline;
         let notable = timeline.seconds >= NOTABLE.as_secs_f64() || timeline.faults_in_all > 0;
         let age =
             self.profile_cache.epoch.elapsed().saturating_sub(at).as_secs_f64() + timeline.seconds;
         let began_at = Utc::now().timestamp_micros() as f64 / 1e3 - age * 1e3;
-        let json = serde_json::to_string(&Dated { began_at, picture }).map_err(Error::internal)?;
-        Ok(Some(SavedPicture { query, notable, json }))
+        let json = serde_json::to_string(&Dated { began_at, profile }).map_err(Error::internal)?;
+        Ok(Some(SavedProfile { query, notable, json }))
     }
 }

@@ -1,4 +1,4 @@
-//! The list of queries, one query with its picture, and cancelling.
+//! The list of queries, one query with its profile, and cancelling.
 //!
 //! Another user's query is answered for as one that does not exist, unless an administrator asks.
 
@@ -49,12 +49,12 @@ pub async fn detail(
             let query = describe(site, &record, &identity);
             return Ok(json!({ "query": query, "pivots": [], "picture": null }));
         }
-        // The log is read last, so that it has every pivot that the picture has.
-        let picture = site.engine.driver.picture(id)?;
-        let picture = picture.and_then(|json| json.parse::<Value>().ok());
+        // The log is read last, so that it has every pivot that the profile has.
+        let profile = site.engine.driver.profile(id)?;
+        let profile = profile.and_then(|json| json.parse::<Value>().ok());
         let pivots = site.catalog.adaptations(id.0..id.0 + 1, 1)?;
         let pivots: Vec<_> = pivots.iter().take(MAX_PIVOTS).map(describe_pivot).collect();
-        Ok(json!({ "query": describe(site, &record, &identity), "pivots": pivots, "picture": picture }))
+        Ok(json!({ "query": describe(site, &record, &identity), "pivots": pivots, "picture": profile }))
     });
     Ok(Json(reading.await?))
 }

@@ -1,4 +1,4 @@
-"""Whatever a query does, the console's picture of it is whole, and its counts are true."""
+"""Whatever a query does, the console's profile of it is whole, and its counts are true."""
 
 import pytest
 

@@ -8,7 +8,7 @@ mod shape;
 
 use std::collections::BTreeSet;
 
-use pivotwell_protocol::picture::{PlanGraph, Progress};
+use pivotwell_protocol::profile::{PlanGraph, Progress};
 use pivotwell_protocol::{ExchangeId, Layout, PlanVersion, Source, StageId};
 
 use crate::planner::{Command, Planner};

@@ -1,6 +1,6 @@
 //! A query as people look at it: its plan versions as graphs, and what happened when.
 //!
-//! Nothing is decided by a picture. Its size has a bound, however many workers and attempts the
+//! Nothing is decided by a profile. Its size has a bound, however many workers and attempts the
 //! query had. Times are seconds since the query was started.
 
 use serde::Serialize;
@@ -8,7 +8,7 @@ use serde::Serialize;
 use crate::{JoinId, PlanVersion, Rows, StageId, Strategy};
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Picture {
+pub struct Profile {
     pub progress: Progress,
     pub plans: Vec<PlanGraph>,
     pub timeline: Timeline,

@@ -1,6 +1,6 @@
 //! However a query pivots, each version is drawn as the whole query, and no row counts twice.
 
-use pivotwell_protocol::picture::{NodeKind, NodeState, PlanGraph, PlanNode};
+use pivotwell_protocol::profile::{NodeKind, NodeState, PlanGraph, PlanNode};
 
 use super::*;
 

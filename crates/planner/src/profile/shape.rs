@@ -1,4 +1,4 @@
-//! One form for a plan and for a stage, with only what a picture shows.
+//! One form for a plan and for a stage, with only what a profile shows.
 
 use std::collections::BTreeSet;
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 
-use pivotwell_protocol::picture::{NodeKind, NodeState, PlanGraph, PlanNode, Progress};
+use pivotwell_protocol::profile::{NodeKind, NodeState, PlanGraph, PlanNode, Progress};
 use pivotwell_protocol::{ColumnId, ExchangeId, JoinKind, Layout, Rows, StageId};
 
 use super::Version;
