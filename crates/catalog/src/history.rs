@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use chrono::{DateTime, Utc};
 use derive_more::{Display, FromStr};
 use pivotwell_protocol::{
-    Adaptation, Error, Identity, JoinId, Owner, PlanVersion, QueryId, Result, Rows, Size, Term,
-    Totals,
+    Adaptation, Costs, Error, Identity, JoinId, Owner, PlanVersion, QueryId, Result, Rows, Size,
+    Term, Totals,
 };
 use serde::{Deserialize, Serialize};
 
@@ -262,7 +262,8 @@ fn select_queries(sql: &str) -> String {
         "SELECT query_id, application_name, user_name, {sql}, state, submitted_at,
              finished_at, plan_version, rows_streamed, bytes_shuffled, bytes_broadcast,
              bytes_spilled, attempts_retried, error, sqlstate, coordinator, epoch, concealed,
-             {ACCOUNT}
+             {ACCOUNT}, cpu, cpu_discarded, queued, idle, bytes_scanned, memory_peak,
+             outputs_discarded, detours
          FROM queries"
     )
 }
@@ -283,6 +284,16 @@ fn read_query(row: &Row) -> Result<QueryRecord> {
             bytes_broadcast: row.get(10)?,
             bytes_spilled: row.get(11)?,
             attempts_retried: row.get(12)?,
+            costs: Costs {
+                cpu: row.get(19)?,
+                cpu_discarded: row.get(20)?,
+                queued: row.get(21)?,
+                idle: row.get(22)?,
+                bytes_scanned: row.get(23)?,
+                memory_peak: row.get(24)?,
+                outputs_discarded: row.get(25)?,
+                detours: row.get(26)?,
+            },
         },
         error: row.get(13)?,
         sqlstate: row.get(14)?,

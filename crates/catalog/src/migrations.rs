@@ -35,6 +35,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("timelines"),
     migration!("passes"),
     migration!("server-runs"),
+    migration!("costs"),
 ];
 
 /// Rises with every change of the layout.

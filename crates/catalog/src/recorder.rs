@@ -187,7 +187,15 @@ const UPDATE: &str = "UPDATE queries SET
         bytes_shuffled = coalesce($9, bytes_shuffled),
         bytes_broadcast = coalesce($10, bytes_broadcast),
         bytes_spilled = coalesce($11, bytes_spilled),
-        attempts_retried = coalesce($12, attempts_retried)
+        attempts_retried = coalesce($12, attempts_retried),
+        cpu = coalesce($13, cpu),
+        cpu_discarded = coalesce($14, cpu_discarded),
+        queued = coalesce($15, queued),
+        idle = coalesce($16, idle),
+        bytes_scanned = coalesce($17, bytes_scanned),
+        memory_peak = coalesce($18, memory_peak),
+        outputs_discarded = coalesce($19, outputs_discarded),
+        detours = coalesce($20, detours)
     WHERE query_id = $1 AND epoch = $2
         AND (finished_at IS NULL OR finished_at = $4 OR finished_at = submitted_at AND state = $3)";
 
@@ -288,7 +296,7 @@ fn begin(pending: &Pending) -> Option<[Value; 8]> {
     Some(values![query, owner, coordinator, application, user.name, sql, pending.at, account])
 }
 
-fn update(Pending { term, change, at, .. }: &Pending) -> Option<[Value; 12]> {
+fn update(Pending { term, change, at, .. }: &Pending) -> Option<[Value; 20]> {
     let (state, ended_at, error, totals) = match change {
         QueryChange::Begin { .. } | QueryChange::Published => return None,
         QueryChange::Queued(true) => (Some(QueryState::Queued), None, None, None),
@@ -317,6 +325,14 @@ fn update(Pending { term, change, at, .. }: &Pending) -> Option<[Value; 12]> {
         totals.map(|it| it.bytes_broadcast),
         totals.map(|it| it.bytes_spilled),
         totals.map(|it| it.attempts_retried),
+        totals.map(|it| it.costs.cpu),
+        totals.map(|it| it.costs.cpu_discarded),
+        totals.map(|it| it.costs.queued),
+        totals.map(|it| it.costs.idle),
+        totals.map(|it| it.costs.bytes_scanned),
+        totals.map(|it| it.costs.memory_peak),
+        totals.map(|it| it.costs.outputs_discarded),
+        totals.map(|it| it.costs.detours),
     ])
 }
 

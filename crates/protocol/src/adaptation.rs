@@ -1,5 +1,7 @@
 //! The record of a pivot. The ledger's entry and the row of `system.adaptations` are this one value.
 
+use std::time::Duration;
+
 use derive_more::{Display, FromStr};
 use serde::{Deserialize, Serialize};
 
@@ -59,4 +61,26 @@ pub struct Totals {
     pub bytes_broadcast: Bytes,
     pub bytes_spilled: Bytes,
     pub attempts_retried: u64,
+    pub costs: Costs,
+}
+
+/// What a query has taken of the cluster, in all of its attempts. Nothing is decided by it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Costs {
+    /// The workers' processor time.
+    pub cpu: Duration,
+    /// The part of `cpu` that went into work which was repeated or thrown away.
+    pub cpu_discarded: Duration,
+    /// The time in which it had work ready and none running, for want of admission or of a slot.
+    pub queued: Duration,
+    /// The time of the cluster's slots in which they did not compute for it, while it was not queued.
+    pub idle: Duration,
+    /// Of files, as they are stored.
+    pub bytes_scanned: Bytes,
+    /// The most that its operators and broadcasts have reserved at once on one worker.
+    pub memory_peak: Bytes,
+    /// Committed outputs that were given up.
+    pub outputs_discarded: u64,
+    /// Reads of an exchange that went through a third node.
+    pub detours: u64,
 }

@@ -86,7 +86,8 @@ stored_as! { Integer:
     Rows, |it| signed(it.0), |it| it.try_into().ok().map(Rows);
     Bytes, |it| signed(it.0), |it| it.try_into().ok().map(Bytes);
     QueryId, |it| signed(it.0), |it| it.try_into().ok().map(QueryId);
-    Duration, |it| it.as_micros().try_into().unwrap_or(i64::MAX);
+    Duration, |it| it.as_micros().try_into().unwrap_or(i64::MAX),
+        |it| it.try_into().ok().map(Duration::from_micros);
     DateTime<Utc>, DateTime::timestamp_micros, DateTime::from_timestamp_micros;
 }
 stored_as! { Real: f64, |it| *it, Some; }

@@ -80,6 +80,30 @@ fn a_query_stays_as_it_first_ended() {
 }
 
 #[test]
+fn each_cost_is_read_back_as_it_was_recorded() {
+    on_each_backend(|location| {
+        let catalog = Catalog::open(location).unwrap();
+        let query = catalog.begin_query("", "", "SELECT 1").unwrap();
+        assert_eq!(all(&catalog)[0].totals.costs, Costs::default());
+        let [cpu, cpu_discarded, queued, idle] = [1, 2, 3, 1 << 40].map(Duration::from_micros);
+        let (bytes_scanned, memory_peak, outputs_discarded, detours) = (Bytes(5), Bytes(6), 7, 8);
+        let costs = Costs {
+            cpu,
+            cpu_discarded,
+            queued,
+            idle,
+            bytes_scanned,
+            memory_peak,
+            outputs_discarded,
+            detours,
+        };
+        let totals = Totals { plan_version: PlanVersion(1), costs, ..Totals::default() };
+        catalog.record_now(query, end(totals, None)).unwrap();
+        assert_eq!(all(&catalog)[0].totals, totals);
+    });
+}
+
+#[test]
 fn a_filter_narrows_the_history() {
     on_each_backend(|location| {
         let catalog = Catalog::open(location).unwrap();
