@@ -10,6 +10,7 @@
 //! The thread never waits: what takes time is answered by a later message.
 
 mod actor;
+mod analysis;
 mod eviction;
 mod file_locations;
 mod ordering;
@@ -177,6 +178,8 @@ impl Driver {
         let (planner, program) = origin.plan(&Ordering::default())?;
         let replayed =
             Replayed::new(owned.term, Box::new(planner.clone()), program, saves, client)?;
+        let recorded = self.catalog.query(owned.term.query)?.map(|record| record.totals.costs);
+        let replayed = replayed.having_cost(recorded.unwrap_or_default());
         let from = client.unwrap_or_default();
         let (running, deliveries) =
             RunningQuery::new(self.clone(), owned.clone(), schema, planner, outline, from);

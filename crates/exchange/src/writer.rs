@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::SortOptions;
 use arrow::datatypes::{Field, Schema};
-use datafusion::common::{Result, internal_err};
+use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use pivotwell_protocol::{
     AttemptId, BUCKETS, Bytes, ColumnId, Failure, HOT_BUCKET_DIVISOR, HotBucket, Layout, Output,
@@ -25,6 +25,7 @@ use super::store::{OutputKey, OutputStore, Place, StoredOutput};
 use pivotwell_runtime::batch::batch_of;
 use pivotwell_runtime::failure::raise;
 use pivotwell_runtime::hash::hash_rows;
+use pivotwell_runtime::hot_keys::HotKeys;
 use pivotwell_runtime::sketch::Sketcher;
 
 /// A run this small is put in order within the processor's cache.
@@ -55,6 +56,7 @@ pub struct OutputWriter {
     columns: Vec<usize>,
     arrangement: Arrangement,
     sketches: Vec<(usize, Sketcher)>,
+    hot_keys: HotKeys,
     size: Size,
     /// The flat rows of the next run, and what they cost.
     pending: Vec<RecordBatch>,
@@ -138,6 +140,7 @@ impl OutputStore {
             columns,
             arrangement,
             sketches,
+            hot_keys: HotKeys::default(),
             size: Size::default(),
             pending: Vec::new(),
             pending_bytes: 0,
@@ -182,6 +185,7 @@ impl OutputWriter {
             Arrangement::Hashed { keys, buckets, .. } if !keys.is_empty() => {
                 let columns: Vec<_> = keys.iter().map(|&key| batch.column(key).clone()).collect();
                 hash_rows(&columns, rows, &mut self.hashes)?;
+                self.hot_keys.update(&columns, &self.hashes);
                 buckets.extend(self.hashes.iter().map(|&hash| bucket_of(hash)));
                 (keys, BUCKET_SORT_BYTES)
             }
@@ -251,6 +255,11 @@ impl OutputWriter {
         self.reservation.free();
         self.pending_bytes = 0;
         Ok(())
+    }
+
+    /// The most frequent keys so far. It forgets them.
+    pub fn take_hot_keys(&mut self) -> Vec<(Vec<ScalarValue>, Rows)> {
+        std::mem::take(&mut self.hot_keys).finish(self.size.rows)
     }
 
     /// Makes the output readable. Fails with [`Failure::Cancelled`] after a discard.

@@ -11,6 +11,7 @@
 mod aggregate;
 mod guard;
 mod local;
+mod metered;
 mod operator;
 mod project;
 mod sink;
@@ -37,12 +38,13 @@ use pivotwell_operators::kernels;
 use pivotwell_operators::runtime_filter::KeyFilter;
 use pivotwell_protocol::{
     Aggregate, Blocks, BroadcastId, ColumnId, ExchangeId, ExprId, FileRows, Join, Manifest,
-    Operator, Piece, QueryId, Scan, Source, Step, Task,
+    Operator, Piece, QueryId, Scan, Source, Step, StepPositions, Task, Value,
 };
 use pivotwell_runtime::exec::{Exec, Plan};
 use tokio::sync::Semaphore;
 
 pub use self::local::run_locally;
+use self::metered::metered;
 use self::project::ProjectExec;
 use self::sink::Outputs;
 pub use self::sink::{Progress, SinkExec};
@@ -126,6 +128,7 @@ pub fn compile(
     let source = compiler.source()?;
     let schema = source.schema();
     let mut plan = ProjectExec::rename(source, schema)?.counting(&progress.source).into_plan();
+    plan = metered(&progress.meter, StepPositions::SOURCE, plan);
     let program = &task_env.program;
     let mut steps = task.fragment.steps.iter().enumerate().peekable();
     while let Some((position, step)) = steps.next() {
@@ -154,9 +157,20 @@ pub fn compile(
                 operator::apply(program, operator, plan, task_env.batch_rows, task_env.frugal)?
             }
         };
+        // Steps that run as one operator are counted to the last of them.
+        let next = steps.peek().map_or(task.fragment.steps.len(), |next| next.0);
+        if !only_renames(step) {
+            plan = metered(&progress.meter, StepPositions::step(next - 1), plan);
+        }
     }
     let (plan, sink) = write::if_asked(guard::before(None, plan), &task.fragment.sink, task_env)?;
     SinkExec::try_new(plan, &sink, compiler.outputs, progress.clone())
+}
+
+/// Such a step costs less than measuring it would.
+fn only_renames(step: &Step) -> bool {
+    let is_computed = |column: &(_, Value)| matches!(column.1, Value::Expr(_));
+    matches!(step, Step::Apply(Operator::Project(columns)) if !columns.iter().any(is_computed))
 }
 
 /// Not with grouping sets: DataFusion fails if it must spill them in one step.

@@ -96,7 +96,11 @@ impl Records {
             self.unasked.start = end;
         }
         match (self.asked.next().await, self.buffer.last()) {
-            (Some(block), _) => self.buffer.extend_from_slice(&block?),
+            (Some(block), _) => {
+                let block = block?;
+                pivotwell_runtime::meter::note_scanned(block.len() as u64);
+                self.buffer.extend_from_slice(&block);
+            }
             (None, None) => return self.ranges.verify_unchanged().map(|()| false),
             (None, Some(b'\n')) => return Err(self.malformed("a quote is not closed")),
             (None, Some(_)) => self.buffer.push(b'\n'),

@@ -230,7 +230,7 @@ impl Planner {
         }
     }
 
-    fn describe_scan(&self, table: protocol::TableId, filters: &[ExprId]) -> String {
+    pub(crate) fn describe_scan(&self, table: protocol::TableId, filters: &[ExprId]) -> String {
         let name = &self.estimates.tables[table.index()].name;
         if filters.is_empty() {
             format!("Scan {name}")
@@ -239,7 +239,7 @@ impl Planner {
         }
     }
 
-    fn describe_join(
+    pub(crate) fn describe_join(
         &self,
         id: protocol::JoinId,
         strategy: protocol::Strategy,
@@ -279,6 +279,10 @@ impl Planner {
         let by = |keys: &[ColumnId]| {
             if keys.is_empty() { String::new() } else { format!(" by {}", self.names(keys)) }
         };
+        let aggregating = |title: &str, aggregate: &protocol::Aggregate| {
+            let calls = self.texts(aggregate.calls.iter().map(|call| call.call), ", ");
+            format!("{}{}", format!("{title} {calls}").trim_end(), by(&aggregate.keys))
+        };
         Some(match operator {
             Operator::Filter(predicate) => {
                 format!("Filter {}", self.estimates.expr(*predicate).text)
@@ -291,16 +295,8 @@ impl Planner {
                     .filter(|texts| !texts.is_empty())
                     .map(|texts| format!("Compute {texts}"))?
             }
-            Operator::PartialAggregate(aggregate) => {
-                format!("Partial aggregate{}", by(&aggregate.keys))
-            }
-            Operator::FinalAggregate(aggregate) => {
-                format!(
-                    "Aggregate {}{}",
-                    self.texts(aggregate.calls.iter().map(|call| call.call), ", "),
-                    by(&aggregate.keys)
-                )
-            }
+            Operator::PartialAggregate(aggregate) => aggregating("Partial aggregate", aggregate),
+            Operator::FinalAggregate(aggregate) => aggregating("Aggregate", aggregate),
             Operator::Window(window) => {
                 format!("Window {}", self.texts(window.calls.iter().map(|call| call.1), ", "))
             }

@@ -9,7 +9,9 @@ mod shape;
 use std::collections::BTreeSet;
 
 use pivotwell_protocol::profile::{PlanGraph, Progress};
-use pivotwell_protocol::{ExchangeId, Layout, PlanVersion, Source, StageId};
+use pivotwell_protocol::{
+    ExchangeId, Fragment, Layout, Operator, PlanVersion, Source, StageId, Step,
+};
 
 use crate::planner::{Command, Planner};
 use draw::Drawing;
@@ -90,12 +92,72 @@ impl Planner {
         if !joins.is_empty() {
             parts.push(format!("join {}", joins.join(" ")));
         }
-        match sink {
-            Layout::Result => parts.push("result".into()),
-            Layout::Sorted(_) => parts.push("sort".into()),
-            _ if parts.is_empty() => parts.push("exchange".into()),
-            _ => {}
+        let operators = stage.fragment.steps.iter().filter_map(|step| match step {
+            Step::Apply(Operator::PartialAggregate(_) | Operator::FinalAggregate(_)) => {
+                Some("aggregate")
+            }
+            Step::Apply(Operator::Window(_)) => Some("window"),
+            Step::Apply(Operator::Unnest { .. }) => Some("unnest"),
+            Step::Apply(Operator::Sort { .. }) => Some("sort"),
+            _ => None,
+        });
+        let ending = match sink {
+            Layout::Result => Some("result"),
+            Layout::Sorted(_) => Some("sort"),
+            _ => None,
+        };
+        for word in operators.chain(ending) {
+            if !parts.iter().any(|part| part == word) {
+                parts.push(word.into());
+            }
         }
-        parts.join(", ")
+        if parts.is_empty() { "exchange".into() } else { parts.join(", ") }
+    }
+
+    /// A title for each of a stage's [`StepPositions`](pivotwell_protocol::StepPositions). A step that
+    /// only renames has none.
+    pub fn describe_steps(&self, id: StageId) -> Vec<Option<String>> {
+        let start = "Start tasks".to_owned();
+        let Some(stage) = self.stages.get(id.index()) else {
+            return ["Read rows to pass on".into(), "Pass rows on".into(), start].map(Some).into();
+        };
+        let Fragment { source, steps, sink, .. } = &*stage.fragment;
+        let source = match source {
+            Source::Scan(scan) => self.describe_scan(scan.table, &scan.filters),
+            Source::Exchange { .. } => "Read shuffled rows".into(),
+        };
+        let steps = steps.iter().map(|step| match step {
+            Step::Apply(operator) => self.describe_operator(operator),
+            Step::Join(join) => {
+                let title = self.describe_join(join.id, join.strategy(), join.kind);
+                let order = stage.fragment.multiway_of(join.id).map_or("", |_| ", in any order");
+                Some(format!(
+                    "{title} {}{order}",
+                    self.describe_condition(&join.keys, &join.residual)
+                ))
+            }
+        });
+        let sink = match &sink.layout {
+            Layout::Result if self.writes_files() => "Write files".into(),
+            Layout::Result => "Write the result".into(),
+            Layout::Discarded => "Summarize the sample".into(),
+            Layout::Hashed(by) if by.is_empty() => "Gather rows".into(),
+            Layout::Hashed(by) => format!("Shuffle by {}", self.names(by)),
+            Layout::Sorted(keys) => {
+                format!(
+                    "Sort by {}",
+                    self.names(&Vec::from_iter(keys.iter().map(|key| key.column)))
+                )
+            }
+        };
+        [Some(source)].into_iter().chain(steps).chain([Some(sink), Some(start)]).collect()
+    }
+
+    /// The columns by which a stage's output is hashed, if it is.
+    pub fn describe_output_key(&self, id: StageId) -> Option<String> {
+        let Layout::Hashed(by) = &self.stages.get(id.index())?.fragment.sink.layout else {
+            return None;
+        };
+        Some(self.names(by))
     }
 }

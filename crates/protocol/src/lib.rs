@@ -17,6 +17,7 @@ mod storage;
 mod table_sample;
 mod term;
 mod units;
+mod usage;
 mod zone;
 
 pub use adaptation::*;
@@ -34,4 +35,5 @@ pub use storage::*;
 pub use table_sample::*;
 pub use term::*;
 pub use units::*;
+pub use usage::*;
 pub use zone::*;

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttemptId, BroadcastId, Bytes, Error, ExchangeId, FileId, Fragment, HotBucket, JoinId, QueryId,
-    Rows, Size, Sketch, Slice, SortBoundary, StageId, Term,
+    Rows, Size, Sketch, Slice, SortBoundary, StageId, Term, Usage,
 };
 
 /// How a worker keeps time. A large cluster has a slower pace than the default.
@@ -143,6 +143,7 @@ pub enum Report {
         query: QueryId,
         attempt: AttemptId,
         outcome: Result<Finished, Failure>,
+        usage: Box<Usage>,
     },
     /// The attempts of earlier terms whose outputs it has.
     Holding {
@@ -188,6 +189,8 @@ pub struct Heartbeat {
     pub links: Vec<(String, LinkHealth)>,
     /// The holders, by address, for which a query's readers are waiting far longer than for others.
     pub slow_sources: Vec<(QueryId, String)>,
+    /// Of the queries that have used anything since they were last reported.
+    pub usage: Vec<(QueryId, Usage)>,
 }
 
 /// What attempts that crashed or would not stop have left behind. Only a restart frees it.

@@ -1,17 +1,20 @@
-//! A query as people look at it: its plan versions as graphs, and what happened when.
+//! A query as people look at it: its plan versions as graphs, what happened when, and what each
+//! part cost.
 //!
-//! Nothing is decided by a profile. Its size has a bound, however many workers and attempts the
-//! query had. Times are seconds since the query was started.
+//! Nothing is decided by a profile. Its size has a bound, however many attempts the query
+//! had, but for one row for each of its workers. Times are seconds since the query was started.
 
-use serde::Serialize;
+use derive_more::Display;
+use serde::{Deserialize, Serialize};
 
-use crate::{JoinId, PlanVersion, Rows, StageId, Strategy};
+use crate::{Bytes, JoinId, PlanVersion, Rows, StageId, Strategy};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Profile {
     pub progress: Progress,
     pub plans: Vec<PlanGraph>,
     pub timeline: Timeline,
+    pub breakdown: Breakdown,
 }
 
 /// More slices become known as stages are launched, so the share that is done can fall.
@@ -125,4 +128,100 @@ pub struct Fault {
     pub at: f64,
     pub worker: Option<String>,
     pub what: String,
+}
+
+/// Where a query's [`Costs`](crate::Costs) arose. It is stored as JSON, so a new field needs a default.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Breakdown {
+    pub stages: Vec<StageCosts>,
+    /// By stage, and in each from the source to the sink. They add up to the query's processor time.
+    pub steps: Vec<StepCosts>,
+    /// The slowest first.
+    pub workers: Vec<WorkerCosts>,
+    pub discards: Vec<Discards>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StageCosts {
+    pub id: StageId,
+    pub title: String,
+    /// From its launch to the end of its last attempt.
+    pub seconds: f64,
+    pub cpu_seconds: f64,
+    pub attempts: u64,
+    pub longest_attempt_seconds: f64,
+    /// The keys that have a large share of its output, such as `customer_id = 7 (41%)`.
+    pub hot_keys: Vec<String>,
+}
+
+/// The times are summed over all attempts, and the rows and bytes over the committed ones.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StepCosts {
+    /// `None` for work that belongs to no one stage.
+    pub stage: Option<StageId>,
+    pub title: String,
+    pub seconds: f64,
+    pub cpu_seconds: f64,
+    pub rows: Option<Rows>,
+    pub bytes: Option<Bytes>,
+    /// In any one attempt.
+    pub memory_peak: Bytes,
+    pub spilled: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkerCosts {
+    pub name: String,
+    pub attempts: u64,
+    /// From the dispatch of each attempt to its end.
+    pub attempt_seconds: f64,
+    /// What the same rows took on the average worker, stage by stage.
+    pub expected_seconds: f64,
+    pub cpu_seconds: f64,
+    pub idle_seconds: f64,
+    pub memory_peak: Bytes,
+    pub bytes_sent: Bytes,
+    pub bytes_received: Bytes,
+    pub peers: u64,
+    pub detours: u64,
+}
+
+/// The work that was repeated or thrown away for one reason.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Discards {
+    pub reason: DiscardReason,
+    /// Those that never committed.
+    pub attempts: u64,
+    /// Committed ones that were given up.
+    pub outputs: u64,
+    pub cpu_seconds: f64,
+}
+
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[display(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case")]
+pub enum DiscardReason {
+    /// The planner stopped the stage, or gave its exchange up.
+    Pivot,
+    /// The query had its answer, or was ended.
+    QueryEnded,
+    /// Another attempt at the same slice committed first.
+    Outrun,
+    Failed,
+    /// The attempt started again on its worker, with smaller batches or alone.
+    OutOfMemory,
+    /// The attempt gave its place to another user's.
+    Displaced,
+    /// The attempt was reading an output that had to be computed again.
+    InputLost,
+    WorkerLeft,
+    WorkerSilent,
+    WorkerCutOff,
+    WorkerSlow,
+    /// A reader could not get the holder's outputs whole.
+    Unreadable,
+    /// No worker claimed the output for the query's new owner.
+    Takeover,
+    /// Rows that cannot be computed again were lost.
+    StartedOver,
 }

@@ -6,6 +6,8 @@ pub mod disk;
 pub mod exec;
 pub mod failure;
 pub mod hash;
+pub mod hot_keys;
+pub mod meter;
 pub mod numerics;
 pub mod pace;
 pub mod sketch;

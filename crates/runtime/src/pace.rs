@@ -37,6 +37,7 @@ pub async fn give_way() {
     std::future::poll_fn(|context| match std::mem::replace(&mut given, true) {
         true => Poll::Ready(()),
         false => {
+            crate::meter::note_giving_way();
             context.waker().wake_by_ref();
             Poll::Pending
         }

@@ -187,13 +187,14 @@ impl Run {
         }
         let (digest, attempts_retried) = (journal.digest, self.totals.attempts_retried);
         self.enter(cx, &Entry::Checked { digest, attempts_retried });
+        let totals = self.totals();
         let journal = &mut self.journal;
         journal.asked += 1;
         let entries = std::mem::take(&mut journal.entries).into();
         let save = Save {
             journal: journal.recoverable.then_some((journal.asked, entries)),
             pivots: std::mem::take(&mut journal.pivots),
-            totals: self.totals,
+            totals,
         };
         cx.actions.push(Action::Save { query: self.id, save });
     }

@@ -8,6 +8,7 @@ mod admission;
 mod claims;
 mod copies;
 mod event;
+mod expenses;
 mod journal;
 mod ledger;
 mod links;

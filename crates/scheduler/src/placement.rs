@@ -232,6 +232,7 @@ impl Run {
         let begun = Attempt { stage, slice, worker, started_at: cx.now };
         let attempt = self.ledger.begin(begun);
         self.trace.began(attempt, begun, cx.workers.get(worker).map_or("", |it| &it.hello.name));
+        cx.workers.get(worker).inspect(|it| self.trace.expenses.began(attempt, begun, &it.hello));
         let planned = &self.ledger.stages[&stage].stage;
         let writes = self.ledger.stages[&stage].is_result() && self.planner.writes_files();
         let mut task = Task {

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_planner::Planner;
-use pivotwell_protocol::profile::AttemptOutcome;
+use pivotwell_protocol::profile::{AttemptOutcome, DiscardReason};
 use pivotwell_protocol::{
     ALL_BUCKETS, AttemptId, Blocks, Error, ExchangeId, Failure, Join, JoinId, Order, SqlState,
     StageId, Step, Task, WorkerId,
@@ -73,7 +73,11 @@ type Moved = BTreeMap<ExchangeId, BTreeSet<usize>>;
 
 impl Run {
     pub fn failed(&mut self, cx: &mut Context<'_>, id: AttemptId, failure: Failure) {
-        let Some(attempt) = self.abandon(cx, id) else { return };
+        let reason = match failure {
+            Failure::Unreadable { .. } => DiscardReason::InputLost,
+            _ => DiscardReason::Failed,
+        };
+        let Some(attempt) = self.abandon(cx, id, reason) else { return };
         self.trace.fault(cx.now, Some(attempt.worker), &failure);
         let unreadable = || {
             Error::new(SqlState::IO_ERROR, failure.to_string())
@@ -102,6 +106,7 @@ impl Run {
                 let own = (writer == id).then_some(attempt.worker);
                 if let Some(holder) = own.or_else(|| self.holder_of(exchange, writer)) {
                     self.exclude(cx, holder);
+                    self.trace.expenses.blame(holder, DiscardReason::Unreadable);
                     self.lose_outputs(cx, holder);
                 }
                 unreadable()
@@ -179,18 +184,28 @@ impl Run {
     }
 
     /// Gives up an attempt, so that its slice is tried again.
-    pub fn abandon(&mut self, cx: &mut Context<'_>, id: AttemptId) -> Option<Attempt> {
+    pub fn abandon(
+        &mut self,
+        cx: &mut Context<'_>,
+        id: AttemptId,
+        reason: DiscardReason,
+    ) -> Option<Attempt> {
         let attempt = self.ledger.withdraw(id)?;
         self.trace.ended(cx.now, id, AttemptOutcome::Failed);
         self.totals.attempts_retried += 1;
-        self.dismiss(cx, vec![(id, attempt.worker)]);
+        self.dismiss(cx, vec![(id, attempt.worker)], reason);
         Some(attempt)
     }
 
-    fn abandon_where(&mut self, cx: &mut Context<'_>, doomed: impl Fn(&Self, &Attempt) -> bool) {
+    fn abandon_where(
+        &mut self,
+        cx: &mut Context<'_>,
+        reason: DiscardReason,
+        doomed: impl Fn(&Self, &Attempt) -> bool,
+    ) {
         let attempts = self.ledger.attempts.iter().filter(|(_, attempt)| doomed(self, attempt));
         for id in attempts.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.abandon(cx, id);
+            self.abandon(cx, id, reason);
         }
     }
 
@@ -214,20 +229,23 @@ impl Run {
                     .any(needs)
         });
         for id in doomed.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.abandon(cx, id);
+            self.abandon(cx, id, DiscardReason::InputLost);
         }
     }
 
     /// The worker has gone, fallen silent, been cut off or been found slow to serve.
     pub fn do_without(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
-        let what = match cx.workers.get(worker) {
-            Some(it) if it.liveness == Liveness::Silent => "fell silent",
-            Some(it) if it.cut_off => "was cut off from its peers",
-            Some(_) => "was slow to serve its outputs",
-            None => "left",
+        let (what, reason) = match cx.workers.get(worker) {
+            Some(it) if it.liveness == Liveness::Silent => {
+                ("fell silent", DiscardReason::WorkerSilent)
+            }
+            Some(it) if it.cut_off => ("was cut off from its peers", DiscardReason::WorkerCutOff),
+            Some(_) => ("was slow to serve its outputs", DiscardReason::WorkerSlow),
+            None => ("left", DiscardReason::WorkerLeft),
         };
         self.trace.fault(cx.now, Some(worker), what);
-        self.abandon_where(cx, |_, attempt| attempt.worker == worker);
+        self.trace.expenses.blame(worker, reason);
+        self.abandon_where(cx, reason, |_, attempt| attempt.worker == worker);
         self.lose_outputs(cx, worker);
     }
 
@@ -335,7 +353,8 @@ impl Run {
         self.totals.attempts_retried += 1;
         self.releases = Releases::default();
         let dismissed = self.ledger.clear();
-        self.dismiss(cx, dismissed);
+        self.dismiss(cx, dismissed, DiscardReason::StartedOver);
+        self.trace.expenses.discard_stages(DiscardReason::StartedOver, |_| true);
         self.consult(cx, Planner::start_over);
     }
 
@@ -389,7 +408,9 @@ impl Run {
                     cx.send(worker, Order::Release { query: self.id, broadcast })
                 });
             }
-            self.abandon_where(cx, |run, it| reads_it(&run.ledger.stages[&it.stage].reads));
+            self.abandon_where(cx, DiscardReason::InputLost, |run, it| {
+                reads_it(&run.ledger.stages[&it.stage].reads)
+            });
         }
         // A slice's outputs commit together, so they are replaced together.
         for &(exchange, position) in &places {
@@ -398,9 +419,10 @@ impl Run {
         }
         self.stop_readers(cx, &places.iter().map(|&(id, at)| (id, [at].into())).collect());
         self.ledger.set(output.stage, output.slice, Slice::Waiting);
+        self.trace.expenses.recompute(output.stage, output.slice, output.holder);
         // Its worker may only be silent, and a client that is in the middle of a page needs that very one.
         if self.releases.pages().all(|(page, _)| page.attempt != output.attempt) {
-            self.dismiss(cx, vec![(output.attempt, output.holder)]);
+            self.dismiss(cx, vec![(output.attempt, output.holder)], DiscardReason::InputLost);
         }
         self.totals.attempts_retried += 1;
     }

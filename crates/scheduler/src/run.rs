@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pivotwell_planner::{Command, Planner};
-use pivotwell_protocol::profile::AttemptOutcome;
+use pivotwell_protocol::profile::{AttemptOutcome, DiscardReason};
 use pivotwell_protocol::{
     Adaptation, AttemptId, Counts, Error, Failure, Finished, Order, Payer, PlanVersion, QueryId,
     Result, Term, Totals, WorkerId,
@@ -115,6 +115,10 @@ impl Run {
         Term { query: self.id, epoch: self.epoch }
     }
 
+    pub fn totals(&self) -> Totals {
+        Totals { costs: self.trace.expenses.costs(), ..self.totals }
+    }
+
     pub fn fail(&mut self, error: Error) {
         self.outcome.get_or_insert(Err(error));
     }
@@ -143,11 +147,17 @@ impl Run {
                 }
                 Command::Stop(stage) => {
                     let dismissed = self.ledger.retire(stage);
-                    self.dismiss(cx, dismissed);
+                    self.dismiss(cx, dismissed, DiscardReason::Pivot);
                 }
                 Command::Discard(exchange) => {
                     let dismissed = self.ledger.discard(exchange);
-                    self.dismiss(cx, dismissed);
+                    self.dismiss(cx, dismissed, DiscardReason::Pivot);
+                    let stages = &self.ledger.stages;
+                    self.trace.expenses.discard_stages(DiscardReason::Pivot, |id| {
+                        stages
+                            .get(&id)
+                            .is_some_and(|it| it.stage.fragment.sink.exchange == exchange)
+                    });
                 }
                 Command::Release(broadcast) => {
                     self.opened
@@ -169,7 +179,7 @@ impl Run {
         let planned = self.ledger.stages.iter().filter(|(_, entry)| entry.is_planned());
         for stage in planned.map(|(&id, _)| id).collect::<Vec<_>>() {
             let dismissed = self.ledger.retire(stage);
-            self.dismiss(cx, dismissed);
+            self.dismiss(cx, dismissed, DiscardReason::QueryEnded);
         }
     }
 
@@ -187,9 +197,10 @@ impl Run {
         }
     }
 
-    pub fn dismiss(&mut self, cx: &mut Context<'_>, dismissed: Dismissed) {
+    pub fn dismiss(&mut self, cx: &mut Context<'_>, dismissed: Dismissed, reason: DiscardReason) {
         for (attempt, worker) in dismissed {
             self.trace.ended(cx.now, attempt, AttemptOutcome::Dismissed);
+            self.trace.expenses.dismissed(cx.now, attempt, reason);
             cx.send(worker, Order::Cancel { query: self.id, attempt });
         }
     }
@@ -283,9 +294,10 @@ impl Run {
             .map(|worker| worker.hello.address.clone())
             .unwrap_or_default();
         self.trace.ended(cx.now, id, AttemptOutcome::Committed);
+        self.trace.expenses.committed(cx.now, id, finished.counts.scanned);
         if let Some((other_attempts, copied)) = self.ledger.commit_copy(id, &address) {
             self.enter(cx, &copied);
-            return self.dismiss(cx, other_attempts);
+            return self.dismiss(cx, other_attempts, DiscardReason::Outrun);
         }
         let entry = &self.ledger.stages[&attempt.stage];
         if let Some(places @ [(exchange, position), ..]) =
@@ -318,7 +330,7 @@ impl Run {
         else {
             return;
         };
-        self.dismiss(cx, other_attempts);
+        self.dismiss(cx, other_attempts, DiscardReason::Outrun);
         self.totals.bytes_shuffled += finished.counts.shuffled;
         self.totals.bytes_broadcast += finished.counts.broadcast;
         self.totals.bytes_spilled += finished.counts.spilled;
@@ -345,10 +357,11 @@ impl Run {
         let goes_on = matches!(&self.outcome, Some(Err(error)) if error.is_taken_over());
         let order = if goes_on { Order::Leave { query } } else { Order::Close { query } };
         self.opened.iter().for_each(|&worker| cx.send(worker, order.clone()));
-        let outcome =
-            self.outcome.unwrap_or_else(|| Err(Error::internal("a query was closed while it ran")));
         self.trace.close(cx.now);
-        let Self { totals, planner, trace, .. } = self;
+        let totals = self.totals();
+        let Self { outcome, planner, trace, .. } = self;
+        let outcome =
+            outcome.unwrap_or_else(|| Err(Error::internal("a query was closed while it ran")));
         cx.actions.push(Action::End { query, outcome, totals, planner, trace });
     }
 }

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_planner::Capacity;
-use pivotwell_protocol::profile::{Profile, Progress};
+use pivotwell_protocol::profile::{DiscardReason, Profile, Progress};
 use pivotwell_protocol::{
     Error, Hello, Order, Payer, QueryId, Report, SqlState, Term, Totals, UserLimits, WorkerId,
 };
 
 use crate::admission::{Admission, Elsewhere, Limits, Wait};
 use crate::event::{Action, Event};
+use crate::expenses::Activity;
 use crate::journal::Entry;
 use crate::placement::{Placing, WORKERS_CONSIDERED};
 use crate::poison;
@@ -93,7 +94,7 @@ impl Scheduler {
     }
 
     pub fn totals(&self, query: QueryId) -> Option<Totals> {
-        self.running.get(&query).map(|run| run.totals)
+        self.running.get(&query).map(Run::totals)
     }
 
     pub fn limits(&self) -> Limits {
@@ -235,6 +236,11 @@ impl Scheduler {
                 });
                 let probes = self.workers.note_links(worker, &heartbeat.links).into_iter();
                 actions.extend(probes.map(|(worker, order)| Action::Send { worker, order }));
+                for (query, usage) in heartbeat.usage {
+                    if let Some(run) = self.running.get_mut(&query) {
+                        run.trace.expenses.used(worker, usage);
+                    }
+                }
                 for (query, error) in heartbeat.evicted {
                     self.with_run(query, actions, |run, _| run.fail(error));
                 }
@@ -245,12 +251,16 @@ impl Scheduler {
                     self.with_run(*query, actions, |run, cx| run.progress(cx, *attempt, counts));
                 }
             }
-            Report::Ended { query, attempt, outcome } => {
+            Report::Ended { query, attempt, outcome, usage } => {
                 if self.workers.update(worker, |worker| worker.running.remove(&(query, attempt)))
                     == Some(true)
                 {
                     let used = outcome.as_ref().map(|it| it.counts.busy).unwrap_or_default();
-                    self.with_run(query, actions, |run, cx| run.ended(cx, attempt, outcome));
+                    self.with_run(query, actions, |run, cx| {
+                        run.trace.expenses.used(worker, *usage);
+                        run.ended(cx, attempt, outcome);
+                        run.trace.expenses.reported(attempt);
+                    });
                     self.shares.divide(used);
                 }
             }
@@ -277,6 +287,7 @@ impl Scheduler {
         }
         let is_first = self.workers.capacity(0).is_none();
         self.workers.add(id, hello, self.now);
+        self.running.values_mut().for_each(|run| run.trace.expenses.worker_joined(id));
         if is_first {
             // Their programs have not been held against any budget.
             for query in self.running.keys().copied().collect::<Vec<_>>() {
@@ -385,7 +396,7 @@ impl Scheduler {
                 worker.displaced.insert(query);
             });
             self.with_run(query, actions, |run, cx| {
-                run.abandon(cx, attempt);
+                run.abandon(cx, attempt, DiscardReason::Displaced);
             });
         }
     }
@@ -466,8 +477,14 @@ impl Scheduler {
             run.outcome = Some(Err(Error::internal("the query's scheduling broke an invariant")));
         }
         if run.outcome.is_none() {
-            let is_unread =
-                run.ledger.attempts.is_empty() && run.wait(self.now) == Some(Wait::Client);
+            let wait = run.ledger.attempts.is_empty().then(|| run.wait(self.now)).flatten();
+            let activity = match wait {
+                Some(Wait::Slots) => Activity::Queued,
+                Some(Wait::Client) => Activity::WaitingForClient,
+                _ => Activity::Working,
+            };
+            run.trace.expenses.pass_time(self.now, self.workers.slots(), activity);
+            let is_unread = wait == Some(Wait::Client);
             run.unread_since = is_unread.then(|| run.unread_since.unwrap_or(self.now));
             if run.unread_since.is_some_and(|since| self.now - since >= PARKED_AFTER) {
                 self.admission.park(query);

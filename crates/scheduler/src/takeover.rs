@@ -13,8 +13,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pivotwell_planner::Planner;
+use pivotwell_protocol::profile::DiscardReason;
 use pivotwell_protocol::{
-    AttemptId, Error, Failure, Order, Result, Rows, SqlState, Term, WorkerId,
+    AttemptId, Costs, Error, Failure, Order, Result, Rows, SqlState, Term, WorkerId,
 };
 
 use crate::claims::Claims;
@@ -87,6 +88,12 @@ impl Replayed {
         run.ledger.next_attempt = run.ledger.next_attempt.max(term.first_attempt());
         run.takeover = Some(takeover);
         Ok(Self(run))
+    }
+
+    /// The journal holds no costs, so those of the earlier owners come from the history.
+    pub fn having_cost(mut self, costs: Costs) -> Self {
+        self.0.trace.expenses.inherit(costs);
+        self
     }
 }
 
@@ -174,7 +181,11 @@ impl Run {
         let slices = self.ledger.stages.values_mut().flat_map(|entry| &mut entry.stage.slices);
         slices.for_each(|slice| slice.near = slice.near.map(|near| takeover.current_id(near)));
         self.ledger.exchanges.values_mut().for_each(|entry| entry.published = Default::default());
-        self.dismiss(cx, needless.into_iter().map(|attempt| (attempt, worker)).collect());
+        self.dismiss(
+            cx,
+            needless.into_iter().map(|attempt| (attempt, worker)).collect(),
+            DiscardReason::Takeover,
+        );
         self.welcome_back(worker);
         self.tend_takeover(cx);
     }

@@ -8,15 +8,16 @@ use std::time::Duration;
 
 use pivotwell_planner::{Command, Planner, Versions};
 use pivotwell_protocol::profile::{
-    AttemptOutcome, AttemptSpan, Fault, Profile, Progress, StageSpan, Timeline,
+    AttemptOutcome, AttemptSpan, Breakdown, Fault, Profile, Progress, StageSpan, Timeline,
 };
 use pivotwell_protocol::{AttemptId, PlanVersion, StageId, WorkerId};
 
+use crate::expenses::Expenses;
 use crate::ledger::Attempt;
 
 const MAX_SAMPLED: usize = 512;
 const MAX_FAULTS: usize = 64;
-const MAX_STAGES: usize = 200;
+pub(crate) const MAX_STAGES: usize = 200;
 
 #[derive(Clone, Debug, Default)]
 pub struct Trace {
@@ -30,6 +31,7 @@ pub struct Trace {
     failed: Sample,
     faults: Vec<(Duration, Option<WorkerId>, String)>,
     faults_in_all: u64,
+    pub(crate) expenses: Expenses,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -147,6 +149,7 @@ impl Trace {
 
     /// The query is over, so whatever still runs is needless.
     pub(crate) fn close(&mut self, now: Duration) {
+        self.expenses.close(now);
         while let Some((&id, _)) = self.running.first_key_value() {
             self.ended(now, id, AttemptOutcome::Dismissed);
         }
@@ -156,17 +159,31 @@ impl Trace {
         now.saturating_sub(self.began.unwrap_or(now))
     }
 
-    /// `None` if the query never started.
-    pub fn profile(&self, planner: &Planner, now: Duration) -> Option<Profile> {
-        let began = self.began?;
-        let seconds = |at: Duration| at.saturating_sub(began).as_micros() as f64 / 1e6;
+    fn seconds(&self, at: Duration) -> f64 {
+        self.age(at).as_micros() as f64 / 1e6
+    }
+
+    fn stage_spans(&self, planner: &Planner) -> Vec<StageSpan> {
         let stages = self.stages.iter().map(|(&id, stage)| {
             let StageTrace { version, slices, commits, attempts, .. } = *stage;
             let progress = Progress { slices_done: commits.min(slices), slices_known: slices };
-            let (launched, ended) = (seconds(stage.launched), seconds(stage.ended));
+            let (launched, ended) = (self.seconds(stage.launched), self.seconds(stage.ended));
             let title = planner.describe_stage(id);
             StageSpan { id, version, title, launched, ended, progress, attempts }
         });
+        stages.collect()
+    }
+
+    pub fn breakdown(&self, planner: &Planner) -> Breakdown {
+        let longest =
+            self.stages.values().map(|it| it.slowest.map_or(Duration::ZERO, |it| it.length()));
+        self.expenses.breakdown(planner, self.stage_spans(planner).iter().zip(longest))
+    }
+
+    /// `None` if the query never started.
+    pub fn profile(&self, planner: &Planner, now: Duration) -> Option<Profile> {
+        self.began?;
+        let seconds = |at| self.seconds(at);
         let attempts = self.spans(now).map(|Span { attempt, ended, outcome, .. }| AttemptSpan {
             stage: attempt.stage,
             slice: attempt.slice,
@@ -182,14 +199,19 @@ impl Trace {
         });
         let timeline = Timeline {
             seconds: seconds(now),
-            stages: stages.collect(),
+            stages: self.stage_spans(planner),
             attempts: attempts.collect(),
             attempts_in_all: self.ended.offered + self.failed.offered + self.running.len() as u64,
             faults: faults.collect(),
             faults_in_all: self.faults_in_all,
         };
         let plans = self.versions.graphs(planner);
-        Some(Profile { progress: planner.slices(), plans, timeline })
+        Some(Profile {
+            progress: planner.slices(),
+            plans,
+            timeline,
+            breakdown: self.breakdown(planner),
+        })
     }
 
     /// In the order in which they began.

@@ -4,11 +4,13 @@
 //! shows the [`Identity`] in the statement's configuration only what they may see, and fails without one.
 
 mod filter;
+mod profiles;
 mod rows;
 mod scan;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -16,8 +18,10 @@ use arrow::datatypes::Schema;
 use datafusion::catalog::{MemorySchemaProvider, SchemaProvider};
 use futures::StreamExt;
 use pivotwell_catalog::{Catalog, Coordinator, PUBLIC, QueryFilter, Table, TableDefinition};
+use pivotwell_protocol::profile::Breakdown;
 use pivotwell_protocol::{Bytes, Error, Identity, Mount, QueryId, Result, Totals};
 
+use self::profiles::ProfilePart;
 use self::scan::{Provider, Source};
 pub(crate) use self::scan::{page, remote_schema, schemas};
 use crate::tables::{FileCounts, Tables};
@@ -37,6 +41,11 @@ pub trait Live: Send + Sync + 'static {
 
     /// The totals so far of a query that has not ended.
     fn totals(&self, query: QueryId) -> Option<Totals>;
+
+    /// The first `limit` queries among `ids` that have a profile.
+    fn profiled(&self, ids: Range<u64>, limit: usize) -> Result<Vec<QueryId>>;
+
+    fn breakdown(&self, query: QueryId) -> Result<Option<Breakdown>>;
 
     /// Why a query that has not ended is not computing.
     fn waiting_for(&self, query: QueryId) -> Option<String>;
@@ -105,7 +114,7 @@ impl WorkerState {
 /// Makes the schema `system` visible to every statement.
 pub fn register(tables: &Tables, live: Arc<dyn Live>) -> Result<()> {
     let schema = MemorySchemaProvider::new();
-    let kinds = [
+    let mut kinds = vec![
         ("queries", Kind::Queries, rows::queries(&[], &*live, None)?),
         ("adaptations", Kind::Adaptations, rows::adaptations(&[])?),
         ("workers", Kind::Workers, rows::workers(&[], false)?),
@@ -116,6 +125,9 @@ pub fn register(tables: &Tables, live: Arc<dyn Live>) -> Result<()> {
         ("tables", Kind::Tables, rows::tables(&[])?),
         ("table_statistics", Kind::TableStatistics, rows::table_statistics(&[])?),
     ];
+    for (name, part) in ProfilePart::TABLES {
+        kinds.push((name, Kind::Profile(part), part.rows(&[])?));
+    }
     for (name, kind, no_rows) in kinds {
         let (tables, live) = (tables.downgrade(), Arc::clone(&live));
         let source = Source::Here(Arc::new(SystemTable { kind, tables, live }));
@@ -130,6 +142,7 @@ pub fn register(tables: &Tables, live: Arc<dyn Live>) -> Result<()> {
 enum Kind {
     Queries,
     Adaptations,
+    Profile(ProfilePart),
     Workers,
     Coordinators,
     Users,
@@ -180,6 +193,11 @@ impl SystemTable {
                 let reader = reader()?;
                 let filter = narrowed(reader.clone());
                 tokio::task::spawn_blocking(move || read_queries(&catalog, &*live, filter, &reader))
+            }
+            Kind::Profile(part) => {
+                let reader = reader()?;
+                let filter = narrowed(reader.clone());
+                tokio::task::spawn_blocking(move || part.read(&catalog, &*live, filter, &reader))
             }
             Kind::Adaptations => {
                 let filter = narrowed(reader()?);

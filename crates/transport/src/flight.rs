@@ -12,6 +12,7 @@ mod files;
 mod forward;
 mod server;
 mod threads;
+mod traffic;
 
 use std::borrow::Cow;
 use std::time::Duration;
@@ -25,6 +26,7 @@ pub use files::FileService;
 pub use forward::Forwarder;
 pub(crate) use server::forwarding;
 pub use server::{serve, serve_worker};
+pub use traffic::{QueryTraffic, Traffic};
 
 /// A ticket.
 #[derive(serde::Serialize, serde::Deserialize)]

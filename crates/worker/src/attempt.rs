@@ -18,9 +18,10 @@ use pivotwell_executor::program::Program;
 use pivotwell_operators::join::JoinTable;
 use pivotwell_protocol::{
     AttemptId, Bytes, Error, ExchangeId, Failure, Finished, Manifest, Piece, SqlState, StageId,
-    Task, Wear,
+    StepPositions, Task, Wear,
 };
 use pivotwell_runtime::failure::raise;
+use pivotwell_runtime::meter::MemoryGauge;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
@@ -55,6 +56,7 @@ pub struct OpenQuery {
     /// Decoded by the first attempt, so that the loop that sends heartbeats never computes.
     program: Arc<ProgramCache>,
     pub broadcast_cache: Arc<BroadcastCache>,
+    pub memory: Arc<MemoryGauge>,
     due: Arc<Due>,
     decoders: Arc<Semaphore>,
     /// Of the stages whose rows have proved too wide for full batches.
@@ -70,6 +72,7 @@ impl OpenQuery {
             encoded: program,
             program: node.new_program_cache(),
             broadcast_cache: node.new_broadcast_cache(),
+            memory: Arc::default(),
             due: Arc::default(),
             decoders: Arc::new(Semaphore::new(node.hello.slots as usize)),
             batch_rows: Mutex::default(),
@@ -210,7 +213,7 @@ impl Attempt {
 
     async fn compute(self: Arc<Self>, node: Arc<Node>) -> Result<Finished, Failure> {
         let Task { query, attempt, .. } = self.task;
-        let work = self.persist(&node);
+        let work = self.progress.meter.run(self.persist(&node));
         let (mut outcome, busy) = node.turns.clone().run(self.query.due.clone(), work).await;
         self.query.seats.lock().remove(&attempt);
         // A thread that was given up may get here after its query has been discarded.
@@ -338,13 +341,19 @@ impl Attempt {
             frugal,
         };
         let supply = Supply { task_env, bytes_read: self.progress.broadcast.clone() };
-        let lending = self.query.broadcast_cache.lend(&self.task.fragment, &supply);
+        let meter = &self.progress.meter;
+        let lending = self.query.broadcast_cache.lend(&self.task.fragment, &supply, meter);
         let loan = self.cancelled.run_until_cancelled(lending).await;
         let loan = loan.unwrap_or(Err(Failure::Cancelled)).map_err(raise)?;
         let plan = compile(&self.task, &supply.task_env, &loan.broadcasts, &self.progress)?;
+        let pool = meter.watch(pool, self.query.memory.clone());
         let context =
             node.context(self.task.query, pool, batch_rows, self.progress.spilled.clone())?;
-        crate::engine::run(&self.task, plan, context, &self.cancelled).await
+        let running = crate::engine::run(&self.task, plan, context, &self.cancelled);
+        let sink = StepPositions::of(&self.task.fragment).sink;
+        let finished = meter.during(sink, running).await?;
+        meter.add_output(sink, finished.outputs[0].size);
+        Ok(finished)
     }
 
     /// If a large broadcast took the room, the join can do without. Otherwise nothing is left to

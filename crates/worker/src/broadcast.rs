@@ -6,11 +6,15 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use futures::TryFutureExt;
 use futures::future::{try_join, try_join_all};
 use pivotwell_executor::compile::{Broadcasts, TaskEnv};
 use pivotwell_operators::join::JoinTable;
 use pivotwell_operators::runtime_filter::KeyFilter;
-use pivotwell_protocol::{BroadcastId, Failure, Fragment, Join, RuntimeFilter};
+use pivotwell_protocol::{
+    BroadcastId, Failure, Fragment, Join, RuntimeFilter, Step, StepPositions,
+};
+use pivotwell_runtime::meter::Meter;
 
 use crate::engine::to_failure;
 use crate::memory::{Governor, Grant};
@@ -44,14 +48,27 @@ impl BroadcastCache {
     }
 
     /// All that `fragment` needs. Tasks that arrive together each take up a different build.
-    pub async fn lend(&self, fragment: &Fragment, supply: &Supply) -> Result<Loan, Failure> {
-        let tables = fragment
-            .joins()
-            .filter_map(|join| Some(self.table(join.build.broadcast?, join, supply)));
+    /// Building a table is metered as part of its join, and building a filter as part of the scan.
+    pub async fn lend(
+        &self,
+        fragment: &Fragment,
+        supply: &Supply,
+        meter: &Meter,
+    ) -> Result<Loan, Failure> {
+        let tables = fragment.steps.iter().enumerate().filter_map(|(index, step)| {
+            let Step::Join(join) = step else { return None };
+            let (table, step) =
+                (self.table(join.build.broadcast?, join, supply), StepPositions::step(index));
+            let count = move |(_, (table, _)): &(_, Held<JoinTable>)| {
+                meter.add_broadcast(step, table.memory())
+            };
+            Some(meter.during(step, table).inspect_ok(count))
+        });
         let filters = fragment.runtime_filters();
         let tables = try_join_all(tables.collect::<Vec<_>>());
         let filters = try_join_all(filters.iter().map(|filter| self.filter(filter, supply)));
-        let (tables, filters) = try_join(tables, filters).await?;
+        let (tables, filters) =
+            try_join(tables, meter.during(StepPositions::SOURCE, filters)).await?;
 
         let (mut loan, governor) = (Loan::default(), self.governor.clone());
         loan.broadcasts.granter = Some(Arc::new(move |bytes| Ok(Box::new(governor.grant(bytes)?))));
@@ -60,6 +77,7 @@ impl BroadcastCache {
             loan.grants.push(grant);
         }
         for (id, (filter, grant)) in filters.into_iter().flatten() {
+            meter.add_broadcast(StepPositions::SOURCE, filter.memory());
             loan.broadcasts.filters.insert(id, filter);
             loan.grants.push(grant);
         }

@@ -13,15 +13,16 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::{FutureExt, Stream, StreamExt};
 use pivotwell_containment::Sandbox;
 use pivotwell_executor::compile::Progress;
 use pivotwell_protocol::{
     AttemptId, Error, ExchangeId, Failure, Finished, Heartbeat, Manifest, Order, Pace, QueryId,
-    Report, Result, SqlState, Task, Term,
+    Report, Result, SqlState, StageId, Task, Term, Usage,
 };
+use pivotwell_transport::flight::QueryTraffic;
 use pivotwell_transport::socket;
 use tokio::sync::mpsc;
 use tokio::task::{self, JoinError, JoinSet};
@@ -37,6 +38,9 @@ use crate::wear::Pin;
 pub const MAX_UNSENT_REPORTS: usize = 1 << 16;
 /// Heartbeats are left out while this many reports wait, since they would be stale on arrival.
 const HEARTBEAT_BACKLOG: usize = 64;
+/// How often heartbeats say what running attempts have used. It is the most that a profile lacks of
+/// an attempt that is lost with its worker, or still runs when its query ends.
+const TIME_BETWEEN_USAGES: Duration = Duration::from_millis(200);
 
 type Outcome = Result<Finished, Failure>;
 
@@ -65,6 +69,7 @@ struct Incarnation {
     pin: Option<Pin>,
     /// When this coordinator was last told of the worker's links.
     links_told: Option<Instant>,
+    usage_told: Instant,
     /// The terms that have displaced another, which may be this coordinator's.
     displaced: mpsc::UnboundedReceiver<Term>,
 }
@@ -75,11 +80,21 @@ struct Query {
     open: Arc<OpenQuery>,
     manifests: Arc<HashMap<ExchangeId, Arc<Manifest>>>,
     closed: CancellationToken,
+    traffic: Arc<QueryTraffic>,
+}
+
+impl Query {
+    fn usage<'a>(&self, attempts: impl IntoIterator<Item = &'a Running>) -> Usage {
+        let attempts = attempts.into_iter().map(|it| (it.attempt, it.stage, it.progress.usage()));
+        let (traffic, memory_peak) = (self.traffic.report(), self.open.memory.peak());
+        Usage { attempts: attempts.collect(), traffic, memory_peak }
+    }
 }
 
 struct Running {
     query: QueryId,
     attempt: AttemptId,
+    stage: StageId,
     progress: Arc<Progress>,
     cancelled: CancellationToken,
     sandbox: Arc<Sandbox>,
@@ -98,6 +113,7 @@ impl Incarnation {
             heartbeats,
             pin: None,
             links_told,
+            usage_told: Instant::now(),
             displaced,
         }
     }
@@ -177,8 +193,9 @@ impl Incarnation {
         }
         let (open, manifests) =
             (Arc::new(OpenQuery::new(program, user, &self.node)), Arc::default());
-        let earlier =
-            self.queries.insert(term.query, Query { term, recoverable, open, manifests, closed });
+        let traffic = self.node.peers.traffic.open(term.query);
+        let query = Query { term, recoverable, open, manifests, closed, traffic };
+        let earlier = self.queries.insert(term.query, query);
         if let Some(earlier) = earlier {
             self.node.tidy(move |_| drop(earlier));
         }
@@ -220,12 +237,13 @@ impl Incarnation {
 
     fn start(&mut self, mut task: Task) -> Result<()> {
         self.node.files.take_tails(&mut task.slice);
-        let (id, attempt) = (task.query, task.attempt);
+        let (id, attempt, stage) = (task.query, task.attempt, task.stage);
         let Some(query) = self.queries.get(&id) else {
             let outcome = Err(Failure::Query(Error::internal(format!("{id} is not open"))));
-            return self.send(Report::Ended { query: id, attempt, outcome });
+            return self.send(Report::Ended { query: id, attempt, outcome, usage: Box::default() });
         };
-        let (progress, cancelled) = (Arc::<Progress>::default(), query.closed.child_token());
+        let progress = Arc::new(Progress::new(&task.fragment));
+        let cancelled = query.closed.child_token();
         let sandbox = Sandbox::new(None);
         let work = Attempt {
             task,
@@ -237,8 +255,10 @@ impl Incarnation {
         };
         let handle = self.attempts.spawn(work.run(self.node.clone(), query.closed.clone()));
         self.node.attempts_running.fetch_add(1, Relaxed);
-        self.running
-            .insert(handle.id(), Running { query: id, attempt, progress, cancelled, sandbox });
+        self.running.insert(
+            handle.id(),
+            Running { query: id, attempt, stage, progress, cancelled, sandbox },
+        );
         Ok(())
     }
 
@@ -256,22 +276,28 @@ impl Incarnation {
         self.notice_displacement()?;
         let (id, mut outcome) =
             ended.unwrap_or_else(|lost| (lost.id(), Err(Failure::Query(Error::internal(lost)))));
-        let Some(Running { query, attempt, cancelled, .. }) = self.running.remove(&id) else {
-            return Ok(());
-        };
+        let Some(running) = self.running.remove(&id) else { return Ok(()) };
+        let usage = self.queries.get(&running.query).map(|query| query.usage([&running]));
+        let Running { query, attempt, cancelled, .. } = running;
         self.node.attempts_running.fetch_sub(1, Relaxed);
         if cancelled.is_cancelled() && !matches!(outcome, Err(Failure::Fatal(_))) {
             self.node.tidy(move |store| store.discard_attempt(query, attempt));
             outcome = Err(Failure::Cancelled);
         }
         self.node.metrics.attempt_ended(query, attempt, &outcome);
-        self.send(Report::Ended { query, attempt, outcome })
+        self.send(Report::Ended {
+            query,
+            attempt,
+            outcome,
+            usage: usage.unwrap_or_default().into(),
+        })
     }
 
     fn beat(&mut self) -> Result<()> {
         if self.reports.max_capacity() - self.reports.capacity() >= HEARTBEAT_BACKLOG {
             return Ok(());
         }
+        let usage = self.usage();
         let links = self.node.peers.link_news(&mut self.links_told);
         let running = self.running.values().map(|it| (it.query, it.attempt, it.progress.counts()));
         let (memory_resident, memory_peak) = memory::resident_and_peak();
@@ -288,7 +314,23 @@ impl Incarnation {
             links,
             evicted: self.node.disk.evicted(),
             slow_sources: self.node.peers.slow_sources(),
+            usage,
         }))
+    }
+
+    /// A worker may serve a query's outputs long after its own last attempt, so each heartbeat has
+    /// the traffic.
+    fn usage(&mut self) -> Vec<(QueryId, Usage)> {
+        let mut running = HashMap::<_, Vec<_>>::new();
+        if self.usage_told.elapsed() >= TIME_BETWEEN_USAGES {
+            self.usage_told = Instant::now();
+            self.running.values().for_each(|it| running.entry(it.query).or_default().push(it));
+        }
+        let all = self
+            .queries
+            .iter()
+            .map(|(id, query)| (*id, query.usage(running.remove(id).unwrap_or_default())));
+        all.filter(|(_, it)| !it.attempts.is_empty() || it.traffic != Default::default()).collect()
     }
 
     fn send(&self, report: Report) -> Result<()> {

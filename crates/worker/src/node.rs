@@ -76,6 +76,7 @@ impl Node {
         let mut state = pivotwell_dialect::session_state();
         state.config_mut().options_mut().execution.sort_spill_reservation_bytes = budget.batch();
         let remote = flight::Client::new(network.handle.clone()).keeping(most_peers(config.memory));
+        let remote = remote.counting(network.traffic.clone());
         let (peers, sockets) = (remote.clone(), network.handle.clone());
         let stored =
             FileStore::open(&config.dir, disk.clone(), peers, sockets, config.repair_rate)?;
@@ -231,6 +232,7 @@ impl Targets {
 /// A runtime that can be dropped inside another.
 pub struct Threads {
     pub handle: Handle,
+    traffic: Arc<flight::Traffic>,
     runtime: Option<Runtime>,
 }
 
@@ -238,8 +240,11 @@ impl Threads {
     pub fn network(slots: usize) -> Result<Self> {
         let mut builder = Builder::new_multi_thread();
         builder.thread_name("network").worker_threads(slots.div_ceil(SLOTS_PER_NETWORK_THREAD));
+        let traffic = Arc::<flight::Traffic>::default();
+        let timed = traffic.clone();
+        builder.on_thread_park(move || timed.note_socket_time());
         let runtime = builder.enable_all().build().map_err(no_threads)?;
-        Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
+        Ok(Self { handle: runtime.handle().clone(), traffic, runtime: Some(runtime) })
     }
 }
 

@@ -3,6 +3,7 @@
 //! A query goes together with its adaptations and its profile, and never before it has ended.
 //! Pruning is done in short transactions, and is safe if two coordinators do it at once.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use chrono::Utc;
@@ -48,6 +49,14 @@ impl Catalog {
         let packed = self.database().read(|db| db.value::<Vec<u8>>(reading, &values![query]))?;
         let unpack = |packed: Vec<u8>| std::io::read_to_string(zstd::Decoder::new(&*packed)?);
         packed.map(unpack).transpose().map_err(Error::internal)
+    }
+
+    /// The first `limit` queries among `ids` that have a saved profile.
+    pub fn profiled(&self, ids: Range<u64>, limit: usize) -> Result<Vec<QueryId>> {
+        let sql = "SELECT query_id FROM pictures WHERE query_id >= $1 AND query_id < $2
+             ORDER BY query_id LIMIT $3";
+        self.database()
+            .read(|db| db.map(sql, &values![ids.start, ids.end, limit], |row| row.get(0)))
     }
 
     /// Returns how many queries it has removed.

@@ -6,7 +6,6 @@ use std::time::Instant;
 
 use futures::stream::AbortHandle;
 use pivotwell_catalog::QueryChange;
-use pivotwell_planner::Planner;
 use pivotwell_protocol::{
     Adaptation, AttemptId, Error, Failure, Order, QueryId, Save, SqlState, Term, WorkerId,
 };
@@ -232,8 +231,7 @@ impl Actor {
                 self.clients.get_mut(&query).and_then(|client| client.collected.remove(&attempt));
             }
             Action::End { query, outcome, totals, planner, trace } => {
-                let planner = Arc::<Planner>::from(planner);
-                self.driver.profile_cache.add(query, planner.clone(), trace);
+                let ended = self.driver.profile_cache.add(query, planner, trace);
                 if let Some(client) = self.clients.remove(&query) {
                     client.owned.final_totals.get_or_init(|| totals);
                     // It may have been ended for others, whom it must not keep waiting for its reader.
@@ -243,7 +241,7 @@ impl Actor {
                         let (driver, owned) = (self.driver.clone(), client.owned.clone());
                         self.runtime.spawn_blocking(move || driver.fail(&owned, error));
                     }
-                    client.deliver(Delivery::End { outcome, totals, planner });
+                    client.deliver(Delivery::End { outcome, totals: totals.into(), ended });
                 }
             }
         }

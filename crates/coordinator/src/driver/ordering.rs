@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use nix::libc;
 use pivotwell_containment::Breach;
 use pivotwell_planner::query::Query;
 use pivotwell_protocol::{Bytes, Error, Result, SqlState};
+use pivotwell_runtime::meter::thread_time;
 use tokio_util::sync::CancellationToken;
 
 use crate::memory::Meter;
@@ -56,11 +56,4 @@ fn too_complex(allowance: usize) -> Error {
              user's other statements leave."
         ),
     )
-}
-
-fn thread_time() -> Duration {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: it only writes its result.
-    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut time) };
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

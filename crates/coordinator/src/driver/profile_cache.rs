@@ -3,7 +3,8 @@
 //! A query's end costs it one insertion here. Drawing and saving happen later, for many at once,
 //! so a coordinator that is killed loses the profiles of its last moment, and nothing else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,10 +12,10 @@ use chrono::Utc;
 use parking_lot::Mutex;
 use pivotwell_catalog::SavedProfile;
 use pivotwell_planner::Planner;
-use pivotwell_protocol::profile::{Profile, Progress};
+use pivotwell_protocol::profile::{Breakdown, Profile, Progress};
 use pivotwell_protocol::{Error, QueryId, Result};
 use pivotwell_scheduler::Trace;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::Driver;
 
@@ -29,10 +30,22 @@ pub struct ProfileCache {
     unsaved: Mutex<BTreeMap<QueryId, Arc<Ended>>>,
 }
 
-struct Ended {
-    planner: Arc<Planner>,
+pub struct Ended {
+    pub planner: Box<Planner>,
     trace: Box<Trace>,
     at: Duration,
+}
+
+impl Ended {
+    pub fn breakdown(&self) -> Breakdown {
+        self.trace.breakdown(&self.planner)
+    }
+}
+
+/// A profile that an earlier version saved has no breakdown.
+#[derive(Deserialize)]
+struct SavedBreakdown {
+    breakdown: Option<Breakdown>,
 }
 
 #[derive(Serialize)]
@@ -48,11 +61,13 @@ impl ProfileCache {
         Self { epoch: Instant::now(), unsaved: Mutex::default() }
     }
 
-    pub fn add(&self, query: QueryId, planner: Arc<Planner>, trace: Box<Trace>) {
+    pub fn add(&self, query: QueryId, planner: Box<Planner>, trace: Box<Trace>) -> Arc<Ended> {
+        let ended = Arc::new(Ended { planner, trace, at: self.epoch.elapsed() });
         let mut unsaved = self.unsaved.lock();
         if unsaved.len() < MAX_UNSAVED {
-            unsaved.insert(query, Arc::new(Ended { planner, trace, at: self.epoch.elapsed() }));
+            unsaved.insert(query, ended.clone());
         }
+        ended
     }
 }
 
@@ -68,6 +83,20 @@ impl Driver {
             Some(profile) => Ok(Some(profile.json)),
             None => self.catalog.profile(query),
         }
+    }
+
+    pub fn breakdown(&self, query: QueryId) -> Result<Option<Breakdown>> {
+        let Some(json) = self.profile(query)? else { return Ok(None) };
+        Ok(serde_json::from_str::<SavedBreakdown>(&json).map_err(Error::internal)?.breakdown)
+    }
+
+    /// The first `limit` queries among `ids` that have a profile.
+    pub fn profiled(&self, ids: Range<u64>, limit: usize) -> Result<Vec<QueryId>> {
+        // They are listed in the order in which a profile moves, so none is missed on its way.
+        let mut all = BTreeSet::from_iter(self.scheduler.lock().older_than(Duration::ZERO));
+        all.extend(self.profile_cache.unsaved.lock().keys());
+        all.extend(self.catalog.profiled(ids.clone(), limit)?);
+        Ok(all.into_iter().filter(|query| ids.contains(&query.0)).take(limit).collect())
     }
 
     /// Saves the profiles of the queries that have ended, and if `running_too`, of the long ones.

@@ -4,7 +4,6 @@
 //! says so itself. Until then its worker keeps it.
 
 use std::collections::BTreeSet;
-use std::fmt::Write;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -20,6 +19,8 @@ use pivotwell_protocol::{Error, Result, Rows, Term, Totals};
 use pivotwell_scheduler::Event;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+use super::analysis::describe_costs;
+use super::profile_cache::Ended;
 use super::{Driver, Owned};
 use crate::memory::bounded;
 use crate::spool::Collected;
@@ -34,8 +35,8 @@ pub enum Delivery {
     Retraction,
     End {
         outcome: Result<()>,
-        totals: Totals,
-        planner: Arc<Planner>,
+        totals: Box<Totals>,
+        ended: Arc<Ended>,
     },
 }
 
@@ -94,7 +95,7 @@ pub struct RunningQuery {
     first: Planner,
     /// Set if a view hides rows from its user, who is then shown this in the place of its plans.
     outline: Option<String>,
-    last: Option<(Totals, Arc<Planner>)>,
+    last: Option<(Totals, Arc<Ended>)>,
     ended: bool,
     retracted: bool,
 }
@@ -167,23 +168,9 @@ impl RunningQuery {
             return format!("{outline}{rows} rows in {:.1?}\n", self.submitted.elapsed());
         }
         let mut text = self.first.explain();
-        if let Some((totals, planner)) = &self.last {
-            text += &planner.explain_run();
-            let Totals {
-                rows_streamed,
-                bytes_shuffled,
-                bytes_broadcast,
-                bytes_spilled,
-                attempts_retried,
-                ..
-            } = totals;
-            // Writing to a string cannot fail.
-            let _ = writeln!(
-                text,
-                "{rows_streamed} rows in {:.1?}: {bytes_shuffled} shuffled, {bytes_broadcast} broadcast, \
-                 {bytes_spilled} spilled, {attempts_retried} attempts retried",
-                self.submitted.elapsed()
-            );
+        if let Some((totals, ended)) = &self.last {
+            text += &ended.planner.explain_run();
+            text += &describe_costs(&ended.breakdown(), totals, self.submitted.elapsed());
         }
         text
     }
@@ -224,8 +211,8 @@ impl RunningQuery {
                     self.page_ends.lock().extend(self.owned.recoverable.then_some(through.0));
                 }
                 Some(Delivery::Retraction) => self.retracted = true,
-                Some(Delivery::End { outcome, totals, planner }) => {
-                    self.last = Some((totals, planner));
+                Some(Delivery::End { outcome, totals, ended }) => {
+                    self.last = Some((*totals, ended));
                     let listed_at = (self.owned.term.epoch == 0).then_some(self.owned.began);
                     let excused = |error| self.driver.file_locations.excuse(error, listed_at);
                     return Poll::Ready(

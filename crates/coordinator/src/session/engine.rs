@@ -1,9 +1,11 @@
 //! What all sessions share.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryPool};
 use pivotwell_catalog::{Catalog, Coordinator};
+use pivotwell_protocol::profile::Breakdown;
 use pivotwell_protocol::{QueryId, Result, Totals};
 use pivotwell_sql::system::{self, WorkerRow};
 use pivotwell_sql::tables::Tables;
@@ -117,6 +119,14 @@ impl system::Live for LiveCluster {
 
     fn totals(&self, query: QueryId) -> Option<Totals> {
         self.driver.totals(query).or_else(|| Some(self.peers.news_of(query)?.0))
+    }
+
+    fn profiled(&self, ids: Range<u64>, limit: usize) -> Result<Vec<QueryId>> {
+        self.driver.profiled(ids, limit)
+    }
+
+    fn breakdown(&self, query: QueryId) -> Result<Option<Breakdown>> {
+        self.driver.breakdown(query)
     }
 
     fn waiting_for(&self, query: QueryId) -> Option<String> {

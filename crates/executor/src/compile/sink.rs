@@ -3,24 +3,26 @@
 //! Outputs become readable only after the input has ended without an error.
 
 use std::fmt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
+use arrow::array::AsArray;
 use arrow::datatypes::{Schema, SchemaRef};
-use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use futures::{FutureExt, StreamExt, TryStreamExt, future};
 use parking_lot::Mutex;
 use pivotwell_exchange::{OutputStore, OutputWriter};
 use pivotwell_operators::join::{JoinCounters, MarkSink};
 use pivotwell_protocol::{
-    AttemptId, Bytes, Counts, Finished, Layout, Marks, Output, QueryId, Rows, Sink, Task,
+    AttemptId, AttemptUsage, Bytes, Counts, Finished, Fragment, Layout, Marks, Output, QueryId,
+    Rows, Sink, StepPositions, Task,
 };
 use pivotwell_runtime::exec::{Batches, Exec, Plan};
+use pivotwell_runtime::meter::Meter;
 use pivotwell_runtime::pace::Pace;
 
 /// What an attempt has done so far. It can be read from any thread while the attempt runs.
-#[derive(Default)]
 pub struct Progress {
     pub(super) scanned: Arc<AtomicU64>,
     pub(super) source: Arc<AtomicU64>,
@@ -31,9 +33,24 @@ pub struct Progress {
     /// The bytes written to spill files, by whatever operator.
     pub spilled: Arc<AtomicU64>,
     joins: Mutex<Vec<Arc<JoinCounters>>>,
+    pub meter: Arc<Meter>,
+    hot_keys: OnceLock<Vec<(String, Rows)>>,
 }
 
 impl Progress {
+    pub fn new(fragment: &Fragment) -> Self {
+        let (scanned, source, shuffled, broadcast, written, joins, hot_keys) = Default::default();
+        let spilled = Arc::new(AtomicU64::new(0));
+        let meter = Arc::new(Meter::new(StepPositions::of(fragment).start, spilled.clone()));
+        Self { scanned, source, shuffled, broadcast, written, spilled, joins, meter, hot_keys }
+    }
+
+    /// What the attempt has used since this was last asked.
+    pub fn usage(&self) -> AttemptUsage {
+        let hot_keys = self.hot_keys.get().cloned().unwrap_or_default();
+        AttemptUsage { hot_keys, ..self.meter.report() }
+    }
+
     pub(super) fn watch(&self, join: Arc<JoinCounters>) {
         self.joins.lock().push(join);
     }
@@ -45,6 +62,7 @@ impl Progress {
             count.store(0, Relaxed);
         }
         self.joins.lock().clear();
+        self.meter.restart();
     }
 
     pub fn counts(&self) -> Counts {
@@ -67,6 +85,24 @@ type Writer = Arc<Mutex<Option<OutputWriter>>>;
 
 fn push(writer: &Writer, batch: &arrow::array::RecordBatch) -> Result<()> {
     writer.lock().as_mut().ok_or_else(run_twice)?.push(batch)
+}
+
+/// The values of a key as a user would write them, each cut short.
+fn name_key(values: &[ScalarValue]) -> String {
+    const MOST_CHARS: usize = 60;
+    let name = |value: &ScalarValue| {
+        let printed = value.to_array().and_then(|value| pivotwell_dialect::print(&value)).ok()?;
+        let text = printed.as_string_view_opt()?.iter().next()??;
+        let mut shown: String = text.chars().take(MOST_CHARS).collect();
+        shown.extend((shown.len() < text.len()).then_some('…'));
+        let quote = if value.data_type().is_numeric() { "" } else { "'" };
+        Some(format!("{quote}{}{quote}", shown.replace('\'', "''").replace(char::is_control, " ")))
+    };
+    let names = values.iter().map(|value| match value.is_null() {
+        true => "NULL".to_owned(),
+        false => name(value).unwrap_or_else(|| "?".to_owned()),
+    });
+    names.collect::<Vec<_>>().join(", ")
 }
 
 fn run_twice() -> datafusion::error::DataFusionError {
@@ -146,6 +182,9 @@ impl SinkExec {
         drop(batches);
 
         let Outputs { query, attempt, store, marks } = &*self.outputs;
+        let hot_keys = self.rows.lock().as_mut().map(OutputWriter::take_hot_keys);
+        let named = hot_keys.into_iter().flatten().map(|(key, rows)| (name_key(&key), rows));
+        let _ = self.progress.hot_keys.set(named.collect());
         let finish = |writer: &Writer| writer.lock().take().ok_or_else(run_twice)?.finish();
         let outputs: Vec<Output> =
             [&self.rows].into_iter().chain(marks).map(finish).collect::<Result<_>>()?;

@@ -260,6 +260,7 @@ impl<R: ChunkReader> Pages<R> {
             return Err(corrupt("a page is far larger than the footer says"));
         }
         let stored = self.file.get_bytes(header.body.start, header.stored_bytes())?;
+        pivotwell_runtime::meter::note_scanned(stored.len() as u64);
         if header.checksum.is_some() {
             header.verify(crc32fast::hash(&stored))?;
         }

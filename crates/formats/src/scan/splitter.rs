@@ -118,6 +118,7 @@ impl Splitter {
     /// Moves past the next page, whose `header` this is, and reads its body on demand.
     fn stream(&mut self, header: &Header) -> Result<Box<dyn Read + Send>> {
         self.whole.pass_verified()?;
+        pivotwell_runtime::meter::note_scanned(header.stored_bytes() as u64);
         let (handle, end) = (self.handle.clone(), header.body.end);
         let from = move |start: u64| -> io::Result<_> {
             Ok(BufReader::with_capacity(READ_BYTES, handle.get_read(start)?.take(end - start)))

@@ -155,7 +155,8 @@ impl Story {
     }
 
     fn end(&mut self, worker: WorkerId, task: &Task, outcome: Result<Finished, Failure>) {
-        let report = Report::Ended { query: QUERY, attempt: task.attempt, outcome };
+        let report =
+            Report::Ended { query: QUERY, attempt: task.attempt, outcome, usage: Box::default() };
         self.step(Event::Reported { worker, report });
     }
 

@@ -178,10 +178,20 @@ impl Machine {
     fn report(&mut self, now: Duration, events: &mut Vec<Event>) {
         let mut send = |report| events.push(Event::Reported { worker: WorkerId(self.id), report });
         for (query, attempt) in self.cancelled.drain(..) {
-            send(Report::Ended { query, attempt, outcome: Err(Failure::Cancelled) });
+            send(Report::Ended {
+                query,
+                attempt,
+                outcome: Err(Failure::Cancelled),
+                usage: Box::default(),
+            });
         }
         for it in self.attempts.extract_if(.., |it| it.done >= it.work && it.answered == it.calls) {
-            send(Report::Ended { query: it.id.0, attempt: it.id.1, outcome: Ok(it.finished) });
+            send(Report::Ended {
+                query: it.id.0,
+                attempt: it.id.1,
+                outcome: Ok(it.finished),
+                usage: Box::default(),
+            });
         }
         if (now.as_millis() as u32 + self.id).is_multiple_of(self.beat.as_millis() as u32) {
             let running = self.attempts.iter().map(|it| (it.id.0, it.id.1, it.counts()));

@@ -227,7 +227,12 @@ impl World {
             Order::Run(Task { query, attempt, .. }) => {
                 self.report(
                     worker,
-                    Report::Ended { query, attempt, outcome: Err(Failure::Cancelled) },
+                    Report::Ended {
+                        query,
+                        attempt,
+                        outcome: Err(Failure::Cancelled),
+                        usage: Box::default(),
+                    },
                 );
             }
             Order::Cancel { query, attempt } if state.is_open(query, worker) => {
@@ -369,7 +374,10 @@ impl World {
         let alone = state.alone.remove(&(query, attempt));
         if let Err(failure @ Failure::Fatal(_)) = outcome {
             self.witnesses[query.index()].fatal_retries += u32::from(alone);
-            self.report(worker, Report::Ended { query, attempt, outcome: Err(failure) });
+            self.report(
+                worker,
+                Report::Ended { query, attempt, outcome: Err(failure), usage: Box::default() },
+            );
             return self.suffer_poison(node, alone);
         }
         let outcome = outcome.map(|(finished, stored)| {
@@ -380,7 +388,7 @@ impl World {
             );
             finished
         });
-        self.report(worker, Report::Ended { query, attempt, outcome });
+        self.report(worker, Report::Ended { query, attempt, outcome, usage: Box::default() });
     }
 
     /// An attempt, which may have been `alone`, has crashed its thread or the process.
@@ -401,7 +409,10 @@ impl World {
             if query != QueryId(0) && matches!(failure, Failure::Fatal(_)) {
                 self.coverage.note("an innocent attempt was named");
             }
-            self.report(worker, Report::Ended { query, attempt, outcome: Err(failure) });
+            self.report(
+                worker,
+                Report::Ended { query, attempt, outcome: Err(failure), usage: Box::default() },
+            );
         }
         // With the only worker go all copies, as they would with two.
         let strikes = if self.nodes.len() == 1 { 2 } else { 1 };

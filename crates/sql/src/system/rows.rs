@@ -39,6 +39,16 @@ pub fn queries(
         .text("waiting_for", |it| it.finished_at.is_none().then(|| live.waiting_for(it.id))?)
         .text("coordinator", |it| Some(&it.coordinator))
         .count("takeovers", |it| u64::from(it.takeovers))
+        .real("cpu_seconds", |it| totals(it).map(|it| it.costs.cpu.as_secs_f64()))
+        .real("queued_seconds", |it| totals(it).map(|it| it.costs.queued.as_secs_f64()))
+        .count("bytes_scanned", |it| totals(it).map(|it| it.costs.bytes_scanned.0))
+        .count("memory_peak_bytes", |it| totals(it).map(|it| it.costs.memory_peak.0))
+        .real("discarded_cpu_seconds", |it| {
+            totals(it).map(|it| it.costs.cpu_discarded.as_secs_f64())
+        })
+        .count("outputs_discarded", |it| totals(it).map(|it| it.costs.outputs_discarded))
+        .real("idle_seconds", |it| totals(it).map(|it| it.costs.idle.as_secs_f64()))
+        .count("detours", |it| totals(it).map(|it| it.costs.detours))
         .finish()
 }
 
@@ -149,23 +159,32 @@ pub fn table_statistics(rows: &[(Arc<Table>, Health)]) -> Result<RecordBatch> {
 }
 
 /// Turns rows into a batch, one column at a time.
-struct Columns<'a, Row> {
+pub(super) struct Columns<'a, Row> {
     rows: &'a [Row],
     columns: Vec<(&'static str, ArrayRef, bool)>,
 }
 
 impl<'a, Row> Columns<'a, Row> {
-    fn of(rows: &'a [Row]) -> Self {
+    pub fn of(rows: &'a [Row]) -> Self {
         Self { rows, columns: Vec::new() }
     }
 
-    fn count<T: Into<Option<u64>>>(self, name: &'static str, get: impl Fn(&Row) -> T) -> Self {
+    pub fn count<T: Into<Option<u64>>>(self, name: &'static str, get: impl Fn(&Row) -> T) -> Self {
         let signed = |count: u64| i64::try_from(count).unwrap_or(i64::MAX);
         let values: Int64Array = self.rows.iter().map(|row| get(row).into().map(signed)).collect();
         self.with(name, Arc::new(values))
     }
 
-    fn text<T: AsRef<str>>(self, name: &'static str, get: impl Fn(&'a Row) -> Option<T>) -> Self {
+    pub fn real<T: Into<Option<f64>>>(self, name: &'static str, get: impl Fn(&Row) -> T) -> Self {
+        let values: Float64Array = self.rows.iter().map(|row| get(row).into()).collect();
+        self.with(name, Arc::new(values))
+    }
+
+    pub fn text<T: AsRef<str>>(
+        self,
+        name: &'static str,
+        get: impl Fn(&'a Row) -> Option<T>,
+    ) -> Self {
         let values: StringViewArray = self.rows.iter().map(get).collect();
         self.with(name, Arc::new(values))
     }
@@ -189,7 +208,7 @@ impl<'a, Row> Columns<'a, Row> {
         self
     }
 
-    fn finish(self) -> Result<RecordBatch> {
+    pub fn finish(self) -> Result<RecordBatch> {
         RecordBatch::try_from_iter_with_nullable(self.columns).map_err(Error::internal)
     }
 }

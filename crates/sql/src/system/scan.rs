@@ -18,11 +18,12 @@ use pivotwell_catalog::encoding::SentSchema;
 use pivotwell_dialect::{raise, to_error};
 use pivotwell_protocol::{Error, Identity, Result};
 
-use super::{SYSTEM, SystemTable, filter};
+use super::{ProfilePart, SYSTEM, SystemTable, filter};
 use crate::tables::Tables;
 use crate::tables::remote::RemoteTables;
 
-/// The tables that come in pages, in the order of their first column, `query_id`.
+/// The tables that come in pages, in the order of their first column, `query_id`. So do those of
+/// the profiles.
 const HISTORY: [&str; 2] = ["queries", "adaptations"];
 
 #[derive(Clone, derive_more::Debug)]
@@ -87,7 +88,7 @@ async fn find(tables: &Tables, name: &str) -> Result<Provider> {
 
 impl Provider {
     fn is_history(&self) -> bool {
-        HISTORY.contains(&&*self.name)
+        HISTORY.into_iter().chain(ProfilePart::TABLES.map(|it| it.0)).any(|it| it == self.name)
     }
 }
 

@@ -16,6 +16,14 @@ impl Live for OneBusyWorker {
         Vec::new()
     }
 
+    fn profiled(&self, _: Range<u64>, _: usize) -> Result<Vec<QueryId>> {
+        Ok(Vec::new())
+    }
+
+    fn breakdown(&self, _: QueryId) -> Result<Option<Breakdown>> {
+        Ok(None)
+    }
+
     fn waiting_for(&self, _: QueryId) -> Option<String> {
         None
     }

@@ -5,6 +5,7 @@
 //! caller sees one reply, which it verifies as if it had come directly.
 
 use std::hash::{DefaultHasher, Hasher};
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -12,9 +13,9 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use pivotwell_exchange::Frame;
 
-use super::Wanted;
 use super::client::{Client, Hop, Trouble};
 use super::detours::Way;
+use super::{QueryTraffic, Wanted};
 
 const MOST_TRIES: u32 = 6;
 
@@ -42,6 +43,8 @@ pub(super) struct Call {
     direct_failures: u32,
     /// Detours that have failed it, or had no room for it.
     avoid: Vec<String>,
+    /// Of a call that reads a query's outputs.
+    traffic: Option<Arc<QueryTraffic>>,
 }
 
 /// The first frames of a reply. Each frame's note ends with its checksum.
@@ -56,11 +59,23 @@ impl Call {
         client: Client,
         holder: &str,
         ticket: Bytes,
+        traffic: Option<Arc<QueryTraffic>>,
     ) -> BoxStream<'static, Result<Frame, NoReply>> {
+        traffic.iter().for_each(|traffic| traffic.note_peer(holder));
         let (via, holder) = (client.detour_to(holder), holder.to_owned());
         let (hop, delivered, tries, direct_failures, avoid) = Default::default();
-        let call =
-            Self { client, holder, ticket, via, hop, delivered, tries, direct_failures, avoid };
+        let call = Self {
+            client,
+            holder,
+            ticket,
+            via,
+            hop,
+            delivered,
+            tries,
+            direct_failures,
+            avoid,
+            traffic,
+        };
         stream::try_unfold(call, async |mut call| Ok(call.next().await?.map(|it| (it, call))))
             .boxed()
     }
@@ -86,6 +101,7 @@ impl Call {
                         Hop::open(&self.client, &self.holder, self.ticket.clone(), true).await?
                     }
                     Some(via) => {
+                        self.traffic.iter().for_each(|traffic| traffic.note_detour());
                         let (to, ticket) = (self.holder.clone(), self.ticket.clone());
                         let ticket = Wanted::Forward { to, ticket }.encode();
                         Hop::open(&self.client, via, ticket, false).await?
@@ -95,6 +111,7 @@ impl Call {
             }
         };
         while let Some(frame) = hop.next_frame().await? {
+            self.traffic.iter().for_each(|traffic| traffic.note_received(frame.stored_bytes()));
             arrived.frames += 1;
             arrived.notes.write(&frame.note);
             if arrived.frames > self.delivered.frames {

@@ -26,7 +26,7 @@ use tonic::{Code, Status, Streaming};
 
 use super::call::{Call, NoReply};
 use super::detours::Links;
-use super::{MAX_MESSAGE_BYTES, Wanted};
+use super::{MAX_MESSAGE_BYTES, Traffic, Wanted};
 use crate::{reason_for, socket};
 
 /// This many connections are kept however long they lie idle.
@@ -55,6 +55,7 @@ pub struct Client {
     pub(super) forwarded: Arc<AtomicU64>,
     /// The holders that readers have found to lag, with when they last said so.
     slow_sources: Arc<Mutex<HashMap<(QueryId, String), Instant>>>,
+    pub traffic: Arc<Traffic>,
 }
 
 impl Client {
@@ -63,7 +64,12 @@ impl Client {
         let (connections, links, forwarded, slow_sources): (Arc<Connections>, _, _, _) =
             Default::default();
         sockets.spawn(close_idle(Arc::downgrade(&connections)));
-        Self { sockets, connections, most_connections: usize::MAX, links, forwarded, slow_sources }
+        let (most_connections, traffic) = (usize::MAX, Arc::default());
+        Self { sockets, connections, most_connections, links, forwarded, slow_sources, traffic }
+    }
+
+    pub fn counting(self, traffic: Arc<Traffic>) -> Self {
+        Self { traffic, ..self }
     }
 
     /// Beyond this many, a new connection closes the one that has been idle for longest.
@@ -88,7 +94,11 @@ impl Client {
         holder: &str,
         wanted: &Wanted<'_>,
     ) -> BoxStream<'static, Result<Frame, NoReply>> {
-        Call::frames(self.clone(), holder, wanted.encode())
+        let traffic = match wanted {
+            Wanted::Outputs(request) => Some(self.traffic.of(request.query)),
+            _ => None,
+        };
+        Call::frames(self.clone(), holder, wanted.encode(), traffic)
     }
 
     /// Any byte from the peer is an answer, since the ping's own may queue behind a long reply.

@@ -29,7 +29,7 @@ const WAIT_AT_A_COORDINATOR: Duration = Duration::from_secs(15);
 
 #[derive(Clone)]
 pub struct Forwarder {
-    client: Client,
+    pub(super) client: Client,
     places: Arc<Semaphore>,
     wait: Duration,
     /// Whose memory pool is charged.

@@ -15,6 +15,7 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use pivotwell_exchange::{Frame, OutputStore, Reply};
 use pivotwell_protocol::{Error, SqlState};
+use pivotwell_runtime::meter::thread_time;
 use tokio::net::TcpListener;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
@@ -22,7 +23,8 @@ use tonic::{Request, Response, Status, Streaming};
 use super::client::Trouble;
 use super::threads::Threads;
 use super::{
-    Client, FileService, Forwarder, KEEP_ALIVE_INTERVAL, MAX_MESSAGE_BYTES, Wanted, files,
+    Client, FileService, Forwarder, KEEP_ALIVE_INTERVAL, MAX_MESSAGE_BYTES, QueryTraffic, Wanted,
+    files,
 };
 use crate::socket;
 
@@ -93,7 +95,9 @@ impl Server {
             }
             Wanted::Outputs(request) => {
                 let (store, threads) = self.outputs.as_ref()?;
-                frames(store.reply(request.into_owned()), threads.clone()).boxed()
+                let traffic = self.forwarder.as_ref().map(|it| it.client.traffic.of(request.query));
+                let reply = store.reply(request.into_owned());
+                frames(reply, threads.clone(), traffic.unwrap_or_default()).boxed()
             }
             Wanted::Files(call) => files::frames(self.files.as_ref()?.answer(call)).boxed(),
         };
@@ -110,9 +114,14 @@ pub(super) fn refusal(reason: impl std::fmt::Display) -> Status {
 type Messages<T> = BoxStream<'static, Result<T, Status>>;
 type Answer<T> = Result<Response<T>, Status>;
 
-fn frames(reply: Reply, threads: Threads) -> impl Stream<Item = Result<Frame, Status>> {
+fn frames(
+    reply: Reply,
+    threads: Threads,
+    traffic: Arc<QueryTraffic>,
+) -> impl Stream<Item = Result<Frame, Status>> {
     let turns = stream::try_unfold(Some(reply), move |reply| {
-        let turn = reply.map(|reply| threads.run(|| take_turn(reply)));
+        let traffic = traffic.clone();
+        let turn = reply.map(|reply| threads.run(move || take_turn(reply, &traffic)));
         async move {
             let Some(turn) = turn else { return Ok(None) };
             turn.await.map(Some).map_err(|_| refusal("it failed while making a frame"))
@@ -122,14 +131,16 @@ fn frames(reply: Reply, threads: Threads) -> impl Stream<Item = Result<Frame, St
 }
 
 /// Some frames, and the reply again unless they were its last.
-fn take_turn(mut reply: Reply) -> (Vec<Frame>, Option<Reply>) {
-    let (mut frames, mut bytes) = (Vec::new(), 0);
-    while bytes < TURN_BYTES {
-        let Some(frame) = reply.next() else { return (frames, None) };
+fn take_turn(mut reply: Reply, traffic: &QueryTraffic) -> (Vec<Frame>, Option<Reply>) {
+    let (mut frames, mut bytes, began) = (Vec::new(), 0, thread_time());
+    while bytes < TURN_BYTES
+        && let Some(frame) = reply.next()
+    {
         bytes += frame.stored_bytes();
         frames.push(frame);
     }
-    (frames, Some(reply))
+    traffic.note_sent(bytes, thread_time().saturating_sub(began));
+    (frames, (bytes >= TURN_BYTES).then_some(reply))
 }
 
 /// Fills each long wait for a frame with an empty message.

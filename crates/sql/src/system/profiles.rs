@@ -1,0 +1,118 @@
+//! The system tables that show the parts of each query's profile, for as long as that is kept.
+
+use arrow::array::RecordBatch;
+use pivotwell_catalog::{Catalog, QueryFilter, QueryRecord};
+use pivotwell_protocol::profile::Breakdown;
+use pivotwell_protocol::{Identity, Result};
+
+use super::Live;
+use super::rows::Columns;
+
+/// A profile may have a row for each of a thousand workers.
+const PROFILES_A_BATCH: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ProfilePart {
+    Stages,
+    Steps,
+    Workers,
+    Discards,
+}
+
+impl ProfilePart {
+    pub const TABLES: [(&str, Self); 4] = [
+        ("query_stages", Self::Stages),
+        ("query_steps", Self::Steps),
+        ("query_workers", Self::Workers),
+        ("query_discards", Self::Discards),
+    ];
+
+    /// The first page that has rows. A query that reads a view which hides rows from `reader` has none.
+    pub fn read(
+        self,
+        catalog: &Catalog,
+        live: &dyn Live,
+        filter: QueryFilter,
+        reader: &Identity,
+    ) -> Result<Vec<RecordBatch>> {
+        let mut ids = filter.ids.clone();
+        loop {
+            let profiled = live.profiled(ids.clone(), PROFILES_A_BATCH)?;
+            let Some(last) = profiled.last() else { return Ok(Vec::new()) };
+            ids.start = last.0 + 1;
+            let mut profiles = Vec::new();
+            for id in profiled {
+                let records =
+                    catalog.queries(&QueryFilter { ids: id.0..id.0 + 1, ..filter.clone() }, 1)?;
+                if let Some(record) = records.into_iter().find(|it| it.is_open_to(reader)) {
+                    profiles.extend(live.breakdown(id)?.map(|breakdown| (record, breakdown)));
+                }
+            }
+            let batch = self.rows(&profiles)?;
+            if batch.num_rows() > 0 {
+                return Ok(vec![batch]);
+            }
+        }
+    }
+
+    pub fn rows(self, profiles: &[(QueryRecord, Breakdown)]) -> Result<RecordBatch> {
+        match self {
+            Self::Stages => of_queries(&flatten(profiles, |it| &it.stages))
+                .count("stage", |(_, it)| u64::from(it.id.0))
+                .text("title", |(_, it)| Some(&it.title))
+                .real("seconds", |(_, it)| it.seconds)
+                .real("cpu_seconds", |(_, it)| it.cpu_seconds)
+                .count("attempts", |(_, it)| it.attempts)
+                .real("longest_attempt_seconds", |(_, it)| it.longest_attempt_seconds)
+                .text("hot_keys", |(_, it)| {
+                    (!it.hot_keys.is_empty()).then(|| it.hot_keys.join("; "))
+                })
+                .finish(),
+            Self::Steps => of_queries(&flatten(profiles, |it| &it.steps))
+                .count("stage", |(_, it)| it.stage.map(|stage| u64::from(stage.0)))
+                .text("step", |(_, it)| Some(&it.title))
+                .real("seconds", |(_, it)| it.seconds)
+                .real("cpu_seconds", |(_, it)| it.cpu_seconds)
+                .count("output_rows", |(_, it)| it.rows.map(|rows| rows.0))
+                .count("output_bytes", |(_, it)| it.bytes.map(|bytes| bytes.0))
+                .count("memory_peak_bytes", |(_, it)| it.memory_peak.0)
+                .count("bytes_spilled", |(_, it)| it.spilled.0)
+                .finish(),
+            Self::Workers => of_queries(&flatten(profiles, |it| &it.workers))
+                .text("worker", |(_, it)| Some(&it.name))
+                .count("attempts", |(_, it)| it.attempts)
+                .real("attempt_seconds", |(_, it)| it.attempt_seconds)
+                .real("expected_seconds", |(_, it)| it.expected_seconds)
+                .real("cpu_seconds", |(_, it)| it.cpu_seconds)
+                .real("idle_seconds", |(_, it)| it.idle_seconds)
+                .count("memory_peak_bytes", |(_, it)| it.memory_peak.0)
+                .count("bytes_sent", |(_, it)| it.bytes_sent.0)
+                .count("bytes_received", |(_, it)| it.bytes_received.0)
+                .count("peers", |(_, it)| it.peers)
+                .count("detours", |(_, it)| it.detours)
+                .finish(),
+            Self::Discards => of_queries(&flatten(profiles, |it| &it.discards))
+                .text("reason", |(_, it)| Some(it.reason.to_string()))
+                .count("attempts", |(_, it)| it.attempts)
+                .count("outputs", |(_, it)| it.outputs)
+                .real("cpu_seconds", |(_, it)| it.cpu_seconds)
+                .finish(),
+        }
+    }
+}
+
+fn flatten<T>(
+    profiles: &[(QueryRecord, Breakdown)],
+    part: fn(&Breakdown) -> &Vec<T>,
+) -> Vec<(&QueryRecord, &T)> {
+    profiles.iter().flat_map(|(query, it)| part(it).iter().map(move |row| (query, row))).collect()
+}
+
+/// A condition on either of these columns spares the scan the other queries' profiles.
+fn of_queries<'a, 'b, T>(
+    rows: &'a [(&'b QueryRecord, &'b T)],
+) -> Columns<'a, (&'b QueryRecord, &'b T)> {
+    Columns::of(rows)
+        .count("query_id", |(query, _)| query.id.0)
+        .text("application_name", |(query, _)| Some(&query.application_name))
+}
