@@ -2,7 +2,7 @@
 
 import * as Plot from "@observablehq/plot";
 import { useCallback } from "react";
-import type { AttemptSpan, Fault, Profile, Pivot, StageSpan } from "../api/types";
+import type { AttemptSpan, Fault, Pivot, Profile, StageSpan } from "../api/types";
 import { duration, exact, plural } from "../format";
 import { Chart, TIP } from "../parts/Chart";
 import { Legend } from "../parts/Controls";
