@@ -303,6 +303,8 @@ impl Service {
     }
 }
 
+// The methods spell out their streams' types. For each `Self::…Stream`, the compiler would prove
+// afresh that all of `Service` is `Sync`, which takes it seconds: see `journal/build-time.md`.
 #[tonic::async_trait]
 impl FlightService for Service {
     type DoGetStream = Messages<FlightData>;
@@ -317,11 +319,11 @@ impl FlightService for Service {
     async fn handshake(
         &self,
         _: Request<Streaming<HandshakeRequest>>,
-    ) -> Reply<Self::HandshakeStream> {
+    ) -> Reply<Messages<HandshakeResponse>> {
         reply(Ok(all([])))
     }
 
-    async fn list_flights(&self, _: Request<Criteria>) -> Reply<Self::ListFlightsStream> {
+    async fn list_flights(&self, _: Request<Criteria>) -> Reply<Messages<FlightInfo>> {
         reply(Ok(all([])))
     }
 
@@ -340,11 +342,11 @@ impl FlightService for Service {
         reply(self.schema(request.into_inner()).await.map(|schema| SchemaResult { schema }))
     }
 
-    async fn do_get(&self, request: Request<Ticket>) -> Reply<Self::DoGetStream> {
+    async fn do_get(&self, request: Request<Ticket>) -> Reply<Messages<FlightData>> {
         reply(self.get(request.into_inner().ticket).await)
     }
 
-    async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
+    async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Messages<PutResult>> {
         let outcome = self.put(request.into_inner()).await;
         reply(outcome.map(|outcome| all([PutResult { app_metadata: outcome.into() }])))
     }
@@ -352,15 +354,15 @@ impl FlightService for Service {
     async fn do_exchange(
         &self,
         request: Request<Streaming<FlightData>>,
-    ) -> Reply<Self::DoExchangeStream> {
+    ) -> Reply<Messages<FlightData>> {
         reply(self.exchange(request.into_inner()).await)
     }
 
-    async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {
+    async fn do_action(&self, request: Request<Action>) -> Reply<Messages<arrow_flight::Result>> {
         reply(self.act(request.into_inner()).await.map(|it| all(it.map(arrow_flight::Result::new))))
     }
 
-    async fn list_actions(&self, _: Request<Empty>) -> Reply<Self::ListActionsStream> {
+    async fn list_actions(&self, _: Request<Empty>) -> Reply<Messages<ActionType>> {
         let action = |(name, does): (&str, &str)| ActionType {
             r#type: name.into(),
             description: does.into(),
