@@ -7,11 +7,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import psycopg
+import pyarrow as pa
 import pytest
 
-from harness import iceberg, paths, s3
+from harness import iceberg, parquet, paths, s3
 from harness.client import Client
 from harness.cluster import Cluster
+
+ONE_ROW = parquet.written(pa.table({"id": [1]}))
 
 
 @dataclass
@@ -51,6 +54,21 @@ def client(cluster) -> Iterator[Client]:
 def name() -> str:
     """For a table, or a folder in the bucket."""
     return f"t{uuid.uuid4().hex[:12]}"
+
+
+@pytest.fixture(params=["disk", "bucket"])
+def folder(request, lake, name, tmp_path):
+    """It has a `location`, and `folder(path, content)` writes a file there."""
+
+    def write(path: str, content: bytes = ONE_ROW) -> None:
+        if request.param == "bucket":
+            lake.store.client.put_object(Bucket="lake", Key=f"open/{name}/{path}", Body=content)
+        else:
+            (tmp_path / path).parent.mkdir(parents=True, exist_ok=True)
+            (tmp_path / path).write_bytes(content)
+
+    write.location = f"s3://lake/open/{name}" if request.param == "bucket" else str(tmp_path)
+    return write
 
 
 def error_of(client: Client, sql: str) -> psycopg.errors.Diagnostic:

@@ -122,3 +122,73 @@ def test_a_stray_quote_loses_nothing(client, name, write, tmp_path, columns, row
     assert_fails(client, f"SELECT count(*) FROM {name}", "22P04", "line 2", "quote")
     client.execute(create(f"{name}_told {columns}", tmp_path, "CSV", f"OPTIONS ({option})"))
     assert [row[1] for row in client.run(f"SELECT * FROM {name}_told ORDER BY id").rows] == items
+
+
+@pytest.mark.parametrize("delimiter", [";", "\\t", "|"])
+@pytest.mark.parametrize(
+    ("text", "columns", "options"),
+    [
+        ("id;kg\n1;5\n", "", ""),
+        ('"id";"kg"\r\n"1";"5"\r\n', "", ""),
+        ("id;kg, net\n1;5,0\n", "", ""),
+        ("id;kg\n1;5\n", "(id INT, kg INT)", ""),
+        ("1;5\n", "", "'header' 'false'"),
+    ],
+)
+def test_f46_another_delimiter_is_named(
+    client, name, write, tmp_path, delimiter, text, columns, options
+):
+    write(only=text.replace(";", delimiter.replace("\\t", "\t")))
+    statement = create(f"{name} {columns}", tmp_path, "CSV", f"OPTIONS ({options})" * bool(options))
+    assert_fails(client, statement, "22P04", f"DELIMITER '{delimiter}'", "only.csv")
+    options = ", ".join(filter(None, [options, f"'delimiter' '{delimiter}'"]))
+    client.execute(create(f"{name} {columns}", tmp_path, "CSV", f"OPTIONS ({options})"))
+    [(first, _)] = client.run(f"SELECT * FROM {name}").rows
+    assert first == 1
+
+
+def test_f46_a_load_names_the_delimiter(client, name, write, tmp_path):
+    write(only="id;kg\n1;5\n")
+    client.execute(f"CREATE TABLE {name} (id INT, kg INT)")
+    load = f"COPY {name} FROM '{tmp_path}/only.csv' (HEADER)"
+    assert_fails(client, load, "22P04", "line 2", "DELIMITER ';'")
+
+
+@pytest.mark.parametrize(
+    ("text", "columns", "clauses"),
+    [
+        ("tags\na;b\n", "", ""),
+        ('"x;y"\n"a;b"\n', "", ""),
+        ("x;y\na;b\n", "(line TEXT)", ""),
+        ("x;y\na;b\n", "", "OPTIONS ('delimiter' ',')"),
+    ],
+)
+def test_f46_one_column_may_hold_semicolons(client, name, write, tmp_path, text, columns, clauses):
+    write(only=text)
+    client.execute(create(f"{name} {columns}", tmp_path, "CSV", clauses))
+    assert client.run(f"SELECT * FROM {name}").rows == [("a;b",)]
+
+
+ALL_QUOTED = '"kg","day","note"\n"9.5","2026-01-02","a"\n"","",""\n"10.5","2026-01-10","b"\n'
+
+
+@pytest.mark.parametrize("columns", ["", "(kg FLOAT8, day DATE, note TEXT)"])
+@pytest.mark.parametrize("null", ["", "NA"])
+def test_f47_a_quoted_null_makes_no_text_column(client, name, write, tmp_path, columns, null):
+    write(only=ALL_QUOTED.replace('"",', f'"{null}",'))
+    client.execute(create(f"{name} {columns}", tmp_path, "CSV", f"OPTIONS ('null' '{null}')"))
+    assert client.run(f"SELECT max(kg), max(day), count(kg), min(note) FROM {name}").rows == [
+        (10.5, datetime.date(2026, 1, 10), 2, "")
+    ]
+
+
+def test_f47_a_load_takes_force_null(client, name, write, tmp_path):
+    write(only=ALL_QUOTED)
+    client.execute(f"CREATE TABLE {name} (kg FLOAT8, day DATE, note TEXT)")
+    load = f"COPY {name} FROM '{tmp_path}/only.csv' (HEADER"
+    assert_fails(client, f"{load}, FORCE_NULL (day))", "22P02", "line 3", 'FORCE_NULL ("kg")')
+    assert_fails(client, f"{load}, FORCE_NULL (tons))", "42P10", "tons")
+    client.execute(f"{load}, FORCE_NULL (KG, day))")
+    client.execute(f"{load}, FORCE_NULL (kg, day, note))")
+    counts = f"SELECT count(*), count(kg), count(day), count(note) FROM {name}"
+    assert client.run(counts).rows == [(6, 4, 4, 5)]

@@ -4,9 +4,8 @@ import pyarrow as pa
 import pytest
 
 from harness import parquet
-from tests.lake.conftest import assert_fails, create
+from tests.lake.conftest import ONE_ROW, assert_fails, create
 
-ONE_ROW = parquet.written(pa.table({"id": [1]}))
 UUID = "6f1c2a52-3b0e-4a5d-9d7b-0c8f4e2a9b11"
 #: What each system keeps beside `data/day=1/0.parquet`.
 LOGS = {
@@ -15,21 +14,6 @@ LOGS = {
     "Hudi": ".hoodie/hoodie.properties",
     "Spark stream": "_spark_metadata/0",
 }
-
-
-@pytest.fixture(params=["disk", "bucket"])
-def folder(request, lake, name, tmp_path):
-    """It has a `location`, and `folder(path, content)` writes a file there."""
-
-    def write(path: str, content: bytes = ONE_ROW) -> None:
-        if request.param == "bucket":
-            lake.store.client.put_object(Bucket="lake", Key=f"open/{name}/{path}", Body=content)
-        else:
-            (tmp_path / path).parent.mkdir(parents=True, exist_ok=True)
-            (tmp_path / path).write_bytes(content)
-
-    write.location = f"s3://lake/open/{name}" if request.param == "bucket" else str(tmp_path)
-    return write
 
 
 @pytest.mark.parametrize("manager", LOGS)

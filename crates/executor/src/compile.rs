@@ -220,6 +220,7 @@ impl Compiler<'_> {
                     files: self.task_env.files.clone(),
                     stored: Arc::new(scan::Stored {
                         columns,
+                        table: schema.clone(),
                         fits: crate::file_types::fits,
                         cast: crate::cast::cast,
                     }),

@@ -4,10 +4,12 @@
 //! empty lines, and count records where a person needs the number of the line.
 //!
 //! - A quote begins or ends quoting wherever it stands. Quoted text may span lines.
-//! - A field is NULL if it is the NULL text, and no part of it is quoted.
+//! - A field is NULL if it is the NULL text, and no part of it is quoted. `FORCE_NULL` lifts the
+//!   second condition, and so does an external table for its columns that are not text.
 //! - Lines end in `\n` or `\r\n`, and the text is UTF-8.
 
 mod decode;
+mod delimiters;
 mod encode;
 mod infer;
 #[cfg(test)]
@@ -23,7 +25,8 @@ use futures::stream::FuturesOrdered;
 use memchr::{memchr_iter, memchr2};
 use pivotwell_protocol::{Csv, Error, Failure, File, SqlState};
 
-pub use self::decode::{Decoder, for_each_field, names_in, places_in};
+pub use self::decode::{Decoder, for_each_field, is_blank, names_in, places_in};
+pub use self::delimiters::OtherDelimiters;
 pub use self::encode::{Print, encode_header, encode_rows};
 pub use self::infer::Candidates;
 use crate::storage::Ranges;

@@ -9,6 +9,7 @@ mod constraints;
 mod create;
 mod creation;
 mod csv;
+mod databricks;
 mod ddl;
 mod declared;
 mod defaults;

@@ -23,6 +23,8 @@ pub struct Load {
     #[serde(with = "super::jobs::object_name")]
     pub table: ObjectName,
     pub columns: Vec<String>,
+    /// The columns in which the NULL text is NULL even if it is quoted.
+    pub force_null: Vec<String>,
     pub location: String,
     pub format: Format,
 }
@@ -65,7 +67,10 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Command> {
     if let Some(to) = to {
         let query = source(parser, piece, to)?;
         parser.expect_keyword_is(K::TO).map_err(syntax)?;
-        let (location, format) = files(parser)?;
+        let (location, format, force_null) = files(parser)?;
+        if !force_null.is_empty() {
+            return Err(Error::unsupported("FORCE_NULL in COPY TO"));
+        }
         let csv = if let Format::Csv(csv) = format { Some(csv) } else { None };
         return Ok(Command::Export(Box::new(Export { query, location, csv })));
     }
@@ -74,12 +79,16 @@ pub fn parse(parser: &mut Parser, piece: &Piece) -> Result<Command> {
     let columns = parser.parse_parenthesized_column_list(IsOptional::Optional, false);
     let columns = columns.map_err(syntax)?.iter().map(folded).collect();
     parser.expect_keyword_is(K::FROM).map_err(syntax)?;
-    let (location, format) = files(parser)?;
-    Ok(Command::Load(Box::new(Load { table, columns, location, format })))
+    let (location, format, force_null) = files(parser)?;
+    if !force_null.is_empty() && !matches!(format, Format::Csv(_)) {
+        return Err(Error::unsupported("FORCE_NULL for another format than CSV"));
+    }
+    Ok(Command::Load(Box::new(Load { table, columns, force_null, location, format })))
 }
 
-/// Unless an option names the format, the location's extension does.
-fn files(parser: &mut Parser) -> Result<(String, Format)> {
+/// The location, the format and the columns of `FORCE_NULL`. Unless an option names the format, the
+/// location's extension does.
+fn files(parser: &mut Parser) -> Result<(String, Format, Vec<String>)> {
     let location = match parser.next_token().token {
         Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => text,
         _ => {
@@ -92,7 +101,8 @@ fn files(parser: &mut Parser) -> Result<(String, Format)> {
     };
     let stored_as =
         parser.parse_keywords(&[K::STORED, K::AS]).then(|| value(parser)).transpose()?;
-    let mut options = Options::new(options(parser)?);
+    let mut force_null = Vec::new();
+    let mut options = Options::new(options(parser, &mut force_null)?);
     let has_header = stored_as.is_some();
     let format = stored_as.or_else(|| options.take("format"));
     let format = format.as_deref().or(extension(&location)).unwrap_or("parquet").to_lowercase();
@@ -105,11 +115,11 @@ fn files(parser: &mut Parser) -> Result<(String, Format)> {
                 .with_hint("Add (FORMAT csv) or (FORMAT parquet)."));
         }
     };
-    options.finish().map(|()| (location, format))
+    options.finish().map(|()| (location, format, force_null))
 }
 
 /// Names with their values, in brackets or as PostgreSQL's older words without.
-fn options(parser: &mut Parser) -> Result<Vec<(String, String)>> {
+fn options(parser: &mut Parser, force_null: &mut Vec<String>) -> Result<Vec<(String, String)>> {
     if parser.parse_keywords(&[K::PARTITIONED, K::BY]) {
         let message = "COPY does not write partitions";
         return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
@@ -122,11 +132,15 @@ fn options(parser: &mut Parser) -> Result<Vec<(String, String)>> {
         let name = value(parser)?.to_lowercase();
         let _ = parser.parse_keyword(K::AS);
         let stands_alone = !is_list || ends(parser) || parser.peek_token() == Token::Comma;
-        given.push(match &*name {
-            "csv" if stands_alone => ("format".into(), name),
-            "header" if stands_alone => (name, "true".into()),
-            _ => (name, value(parser)?),
-        });
+        match &*name {
+            "csv" if stands_alone => given.push(("format".into(), name)),
+            "header" if stands_alone => given.push((name, "true".into())),
+            "force_null" => {
+                let columns = parser.parse_parenthesized_column_list(IsOptional::Mandatory, false);
+                force_null.extend(columns.map_err(syntax)?.iter().map(folded));
+            }
+            _ => given.push((name, value(parser)?)),
+        }
         let _ = is_list && parser.consume_token(&Token::Comma);
     }
     if is_list {

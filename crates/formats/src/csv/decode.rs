@@ -8,7 +8,7 @@ use memchr::{memchr, memchr2};
 use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
 
 use super::infer::keeps;
-use super::{Record, bad_line, closing_quote, is_escape};
+use super::{OtherDelimiters, Record, bad_line, closing_quote, is_escape};
 use crate::scan::{Cast, Rules};
 use pivotwell_runtime::batch::batch_of;
 
@@ -70,7 +70,7 @@ impl Decoder {
             return self.begin(&names_in(record, &self.csv, file)?, file);
         }
         check_bytes(record, &self.csv, file)?;
-        let Self { csv, output, places, absent, texts, unquoted, .. } = self;
+        let Self { csv, output, rules, places, absent, texts, unquoted, .. } = self;
         if record.text.is_empty() && places.len() > 1 {
             return Ok(());
         }
@@ -82,6 +82,11 @@ impl Decoder {
                     output.field(place).data_type(),
                     DataType::Utf8View | DataType::BinaryView
                 );
+                let is_null = |text: &[u8]| match rules[place].forces_null {
+                    true => text == csv.null.as_bytes(),
+                    false => csv.quotes_whole_fields && !keeps_spaces && is_blank(text, csv),
+                };
+                let value = value.filter(|text| !is_null(text));
                 let value = value.map(|it| if keeps_spaces { it } else { it.trim_ascii() });
                 let value = value.map(str::from_utf8).transpose();
                 is_text &= value.is_ok();
@@ -90,22 +95,29 @@ impl Decoder {
             fields += 1;
         });
         self.lines.push(record.line);
-        if has_stray_quote && self.csv.quotes_whole_fields {
-            let what = "a quote stands in the middle of a field";
-            return Err(bad_line(SqlState::BAD_COPY_FILE_FORMAT, file, record.line, what)
-                .with_hint(
-                    "If the file escapes quotes as Spark does, add OPTIONS ('escape' '\\'). \
-                 If it quotes nothing, give as 'quote' a character that it lacks.",
-                ));
+        let wanted = self.places.len();
+        let refusal =
+            |what: &str| bad_line(SqlState::BAD_COPY_FILE_FORMAT, file, record.line, what);
+        let miscount = || refusal(&format!("expected {wanted} fields, found {fields}"));
+        if fields != wanted
+            && let Some((other, count)) = OtherDelimiters::of(record.text, &self.csv).best()
+            && count == wanted
+        {
+            return Err(
+                miscount().with_hint(format!("Its fields fit the option DELIMITER {other}."))
+            );
         }
-        let what = match (fields, self.places.len()) {
-            (found, wanted) if found != wanted => {
-                format!("expected {wanted} fields, found {found}")
-            }
-            _ if !is_text => "the text is not UTF-8".to_owned(),
-            _ => return Ok(()),
-        };
-        Err(bad_line(SqlState::BAD_COPY_FILE_FORMAT, file, record.line, &what))
+        if has_stray_quote && self.csv.quotes_whole_fields {
+            return Err(refusal("a quote stands in the middle of a field").with_hint(
+                "If the file escapes quotes as Spark does, add OPTIONS ('escape' '\\'). \
+                 If it quotes nothing, give as 'quote' a character that it lacks.",
+            ));
+        }
+        match (fields == wanted, is_text) {
+            (false, _) => Err(miscount()),
+            (_, false) => Err(refusal("the text is not UTF-8")),
+            _ => Ok(()),
+        }
     }
 
     /// The rows since the last call.
@@ -132,6 +144,13 @@ impl Decoder {
         let columns = columns.collect::<Result<_>>()?;
         batch_of(self.output.clone(), columns, lines.len()).map_err(Error::internal)
     }
+}
+
+/// Whether a field says nothing, quoted or not. Some programs quote every field, and only a text can
+/// be empty, so in an external table's other columns that is NULL.
+pub fn is_blank(field: &[u8], csv: &Csv) -> bool {
+    let field = field.trim_ascii();
+    field.is_empty() || field == csv.null.as_bytes()
 }
 
 /// The fields of a header.
@@ -254,6 +273,10 @@ fn unfit(text: &str, column: &Field, file: &File, line: u64) -> Error {
     let error = bad_line(SqlState::INVALID_TEXT_REPRESENTATION, file, line, &what)
         .with_detail(format!("Its type is {}.", column.data_type()));
     match line {
+        _ if text.is_empty() => error.with_hint(format!(
+            "If a quoted empty field means NULL, add the option FORCE_NULL (\"{}\").",
+            column.name()
+        )),
         1 => error.with_hint("If the first line names the columns, add the option HEADER."),
         _ => error,
     }

@@ -15,6 +15,7 @@ use pivotwell_protocol::{Error, File, SqlState};
 
 use super::files::fail;
 use super::julian::Calendar;
+use super::names::Renamed;
 use super::rules::Rules;
 
 /// In the metadata of a column that has an id: its names in files that have none, one a line.
@@ -29,6 +30,8 @@ pub type Cast = fn(&ArrayRef, &DataType) -> Result<ArrayRef>;
 /// The scan's fields as their table defines them.
 pub struct Stored {
     pub columns: SchemaRef,
+    /// All of the table's columns, also those that the scan does not read.
+    pub table: SchemaRef,
     /// Whether a column can be read from values of this type. It is asked only about files whose
     /// footers the coordinator has not seen.
     pub fits: fn(&Field, &DataType) -> bool,
@@ -50,6 +53,9 @@ pub(super) struct Binding {
 impl Binding {
     pub fn new(stored: &Arc<Stored>, file: &File, footer: &ArrowReaderMetadata) -> Result<Self> {
         let own = crate::footer::meant(footer);
+        if file.nominal_rows.is_some() {
+            check_capitals(stored.table.fields(), own.fields(), file)?;
+        }
         let (mut roots, mut constants) = (Vec::new(), Vec::new());
         for column in stored.columns.fields() {
             let given = file.constants.iter().find(|(name, _)| name == column.name());
@@ -91,6 +97,17 @@ impl Binding {
         let rules = stored.columns.fields().iter().map(|column| Rules::of(column)).collect();
         Ok(Self { roots, constants, calendars, rules, stored: stored.clone() })
     }
+}
+
+/// The coordinator does this for the files whose footers it has seen.
+fn check_capitals(table: &Fields, own: &Fields, file: &File) -> Result<()> {
+    if has_ids(table) {
+        return Ok(());
+    }
+    let given = |column: &Field| file.constants.iter().any(|it| it.0 == *column.name());
+    let is_same = |it: &Renamed, has_both: bool| !has_both && it.differs_only_in_capitals();
+    let renamed = Renamed::find(table, own, &given, &is_same);
+    renamed.map_or(Ok(()), |it| Err(fail(it.other_capitals_in(&file.location))))
 }
 
 fn calendars(footer: &ArrowReaderMetadata, root: Option<usize>) -> Vec<Calendar> {

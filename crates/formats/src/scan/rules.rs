@@ -14,6 +14,7 @@ use super::stored_form::expand;
 const REQUIRED: &str = "pivotwell:required";
 const LENGTH: &str = "pivotwell:length";
 const PADDED: &str = "pivotwell:padded";
+const FORCES_NULL: &str = "pivotwell:forces_null";
 const INFERRED_FROM_FOLDERS: &str = "pivotwell:inferred_from_folders";
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -25,6 +26,8 @@ pub struct Rules {
     pub is_padded: bool,
     /// A folder's name must then be just how its value is printed: `007` is no `7`.
     pub is_inferred_from_folders: bool,
+    /// `FORCE_NULL` of `COPY`: in CSV, the NULL text is NULL even if it is quoted.
+    pub forces_null: bool,
 }
 
 impl Rules {
@@ -35,6 +38,7 @@ impl Rules {
             length: notes.get(LENGTH).and_then(|length| length.parse().ok()),
             is_padded: notes.contains_key(PADDED),
             is_inferred_from_folders: notes.contains_key(INFERRED_FROM_FOLDERS),
+            forces_null: notes.contains_key(FORCES_NULL),
         }
     }
 
@@ -44,6 +48,7 @@ impl Rules {
             (LENGTH, self.length.map(|length| length.to_string())),
             (PADDED, self.is_padded.then(String::new)),
             (INFERRED_FROM_FOLDERS, self.is_inferred_from_folders.then(String::new)),
+            (FORCES_NULL, self.forces_null.then(String::new)),
         ];
         let notes = notes.into_iter().filter_map(|(key, note)| Some((key.to_owned(), note?)));
         column.clone().with_metadata(notes.chain(column.metadata().clone()).collect())
@@ -56,8 +61,9 @@ impl Rules {
         }
         let bare = columns.fields().iter().map(|column| {
             let mut column = Field::clone(column);
-            let is_rule =
-                |key: &str| [REQUIRED, LENGTH, PADDED, INFERRED_FROM_FOLDERS].contains(&key);
+            let is_rule = |key: &str| {
+                [REQUIRED, LENGTH, PADDED, INFERRED_FROM_FOLDERS, FORCES_NULL].contains(&key)
+            };
             column.metadata_mut().retain(|key, _| !is_rule(key));
             column
         });

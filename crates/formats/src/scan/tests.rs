@@ -77,6 +77,7 @@ impl Table {
                 files: files(Folders::new(&[self.dir.path().into()])),
                 stored: Arc::new(Stored {
                     columns: fields.clone(),
+                    table: fields.clone(),
                     fits: |_, _| true,
                     cast: |values, to| Ok(pivotwell_runtime::batch::cast_strictly(values, to)?),
                 }),

@@ -34,6 +34,14 @@ pub struct Surveyed {
     if_not_exists: bool,
 }
 
+/// What a statement says beyond the table's definition.
+#[derive(Default)]
+pub struct Stated<'a> {
+    partitioned_by: &'a [String],
+    /// Whether it names the delimiter, rather than leaving the default.
+    delimiter: bool,
+}
+
 impl Tables {
     /// It changes nothing, and so may be given up. `None` if the table exists, and may stay.
     pub async fn survey_external(&self, statement: Statement) -> Result<Option<Surveyed>> {
@@ -57,7 +65,11 @@ impl Tables {
         };
         let schema = Arc::clone(command.schema.inner());
         let mut table = TableDefinition { name, location, schema, declared: false, format };
-        let first = define(&mut table, &command.table_partition_cols, &lister).await?;
+        let stated = Stated {
+            partitioned_by: &command.table_partition_cols,
+            delimiter: Options::new(command.options.clone()).take("delimiter").is_some(),
+        };
+        let first = define(&mut table, stated, &lister).await?;
         table.schema = with_rules(&table, &written.columns);
         let (or_replace, if_not_exists) = (command.or_replace, command.if_not_exists);
         Ok(Some(Surveyed { table, first, lister, or_replace, if_not_exists }))
@@ -96,7 +108,7 @@ fn with_rules(table: &TableDefinition, written: &[ColumnDef]) -> SchemaRef {
                 is_required: column.options.iter().any(|it| it.option == ColumnOption::NotNull),
                 length: constraints::length(&column.data_type),
                 is_padded: Declared::as_type(&column.data_type).is_padded,
-                is_inferred_from_folders: false,
+                ..Rules::default()
             },
             None => Rules {
                 is_inferred_from_folders: is_partition(field.name())
@@ -113,13 +125,13 @@ fn with_rules(table: &TableDefinition, written: &[ColumnDef]) -> SchemaRef {
 /// Completes `table`, which comes with the columns that the statement gave, if any.
 pub async fn define(
     table: &mut TableDefinition,
-    partitioned_by: &[String],
+    stated: Stated<'_>,
     lister: &Lister,
 ) -> Result<Statistics> {
     match table.format.clone() {
         Format::Iceberg(_) => iceberg::define(table, lister).await,
-        Format::Csv(dialect) => csv::define(table, dialect, lister).await,
-        Format::Parquet { .. } => define_parquet(table, partitioned_by, lister).await,
+        Format::Csv(dialect) => csv::define(table, dialect, stated.delimiter, lister).await,
+        Format::Parquet { .. } => define_parquet(table, stated.partitioned_by, lister).await,
     }
 }
 
@@ -139,10 +151,16 @@ async fn define_parquet(
     unify_names(&mut files, &given, partitioned_by, &footers);
     let in_folders = partitions(&files, partitioned_by)?;
     let mut kinds = footers.clone();
-    if footers.len() < files.len() && schema::has_zones(&given) {
+    // A load looks at every file, since its mistakes last.
+    let is_load = table.declared;
+    if is_load {
+        let mut read = footers.clone();
         for some in files.chunks(MOST_FOOTERS) {
-            kinds.extend(footer::read_all(some.to_vec(), &lister.places).await?);
-            kinds = kinds.into_iter().unique_by(|footer| footer.schema.clone()).collect();
+            if footers.len() < files.len() {
+                read = footer::read_all(some.to_vec(), &lister.places).await?;
+            }
+            let columns = |footer: &Footer| (footer.schema.clone(), folder_columns(&footer.file));
+            kinds = kinds.iter().chain(&read).unique_by(|it| columns(it)).cloned().collect();
         }
     }
     let given = schema::before_zones(&given, &kinds, &in_folders)?;
@@ -156,6 +174,7 @@ async fn define_parquet(
     let all = files.iter().flat_map(|file| file.constants.iter()).map(|it| &it.0);
     let partitions = names.chain(all.filter(|it| it.starts_with('_'))).unique().cloned().collect();
     table.format = Format::Parquet { partitions };
+    kinds.iter().filter(|_| is_load).try_for_each(|it| schema::check_load(&table.schema, it))?;
     footers.iter().try_for_each(|footer| schema::check_fit(table, table, footer))?;
     let first = first_statistics(&table.schema, &files, &footers);
     lister.remembered.footers.add(footers);
@@ -165,13 +184,16 @@ async fn define_parquet(
 /// A folder such as `_day=1` is a partition if the statement says so, or if every file is in one of
 /// that column. Otherwise it is hidden, as any other name that starts with `_`.
 fn without_hidden_folders(mut files: Vec<File>, partitioned_by: &[String]) -> Vec<File> {
-    let names = |file: &File| file.constants.iter().map(|it| it.0.clone()).collect_vec();
     let is_doubtful = |name: &String| name.starts_with('_') && !partitioned_by.contains(name);
-    let counts = files.iter().flat_map(names).filter(is_doubtful).counts();
+    let counts = files.iter().flat_map(folder_columns).filter(is_doubtful).counts();
     let all = files.len();
     files
         .retain(|file| file.constants.iter().all(|it| counts.get(&it.0).is_none_or(|n| *n == all)));
     files
+}
+
+fn folder_columns(file: &File) -> Vec<String> {
+    file.constants.iter().map(|it| it.0.clone()).collect()
 }
 
 /// `DAY=1` names the column `day`, unless a file under it has that column and none was asked for.

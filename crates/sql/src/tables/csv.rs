@@ -13,7 +13,10 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use pivotwell_catalog::{Statistics, TableDefinition};
-use pivotwell_formats::csv::{Candidates, Records, for_each_field, names_in, places_in};
+use pivotwell_formats::csv::{
+    Candidates, OtherDelimiters, Records, for_each_field, is_blank, names_in, places_in,
+};
+use pivotwell_formats::scan::Rules;
 use pivotwell_formats::storage::to_error;
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{Bytes, Csv, Error, File, Format, Result, Rows, SqlState, TextPart};
@@ -40,6 +43,7 @@ const COMPRESSED: [&str; 9] = ["gz", "zst", "bz2", "xz", "zip", "lz4", "snappy",
 pub async fn define(
     table: &mut TableDefinition,
     mut csv: Csv,
+    has_stated_delimiter: bool,
     lister: &Lister,
 ) -> Result<Statistics> {
     let files = find(table, Search::for_new_table(&table.format), lister).await?;
@@ -49,6 +53,11 @@ pub async fn define(
     // Whether a load goes by position depends on every header.
     let most = if table.declared && csv.header { usize::MAX } else { MOST_SURVEYED_FILES };
     let surveys = Survey::of_some(&files, most, &csv, &lister.places).await?;
+    if !has_stated_delimiter && !table.declared {
+        let declared = table.schema.fields().len();
+        let unexplained = surveys.iter().filter(|it| it.names.len() != declared);
+        unexplained.into_iter().try_for_each(Survey::check_delimiter)?;
+    }
     if csv.is_inferred {
         table.schema = infer(&surveys)?;
     }
@@ -126,7 +135,7 @@ fn readable(schema: &Schema) -> Result<SchemaRef> {
         nested if !has_text(&nested) => {
             Err(Error::unsupported(format!("the type of column \"{}\" in CSV", field.name())))
         }
-        plain => Ok(Field::new(field.name(), plain, true)),
+        plain => Ok(Rules::of(field).on(&Field::new(field.name(), plain, true))),
     });
     Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
 }
@@ -170,6 +179,7 @@ struct Survey {
     /// Those of its header, or else `column_1` and so on.
     names: Vec<String>,
     types: Vec<Candidates>,
+    other_delimiters: Option<OtherDelimiters>,
 }
 
 impl Survey {
@@ -197,24 +207,43 @@ impl Survey {
 
     async fn of(file: Arc<File>, bytes: u64, csv: Csv, places: Arc<Places>) -> Result<Self> {
         let mut records = Records::new(&csv, file.clone(), places.open(&file)?);
-        let (mut survey, mut room) =
-            (Self { file, names: Vec::new(), types: Vec::new() }, Vec::new());
+        let (mut survey, mut room) = (
+            Self { file, names: Vec::new(), types: Vec::new(), other_delimiters: None },
+            Vec::new(),
+        );
         while records.fill().await.map_err(to_error)? {
             while let Some(record) = records.take() {
                 if record.position == 0 {
                     survey.begin(names_in(&record, &csv, &survey.file)?, csv.header);
+                    survey.other_delimiters = Some(OtherDelimiters::of(record.text, &csv));
                 }
                 if record.position >= bytes {
                     return Ok(survey);
                 } else if record.position > 0 || !csv.header {
+                    survey.other_delimiters.iter_mut().for_each(|it| it.see(record.text));
                     let mut types = survey.types.iter_mut();
                     for_each_field(record.text, &csv, &mut room, |text| {
+                        let text = text.filter(|text| !is_blank(text, &csv));
                         types.next().zip(text).into_iter().for_each(|(it, text)| it.see(text));
                     });
                 }
             }
         }
         Ok(survey)
+    }
+
+    /// Fails if the file looks as if it had another delimiter. It would be read as too few columns.
+    fn check_delimiter(&self) -> Result<()> {
+        let Some((other, fields)) = self.other_delimiters.as_ref().and_then(|it| it.best()) else {
+            return Ok(());
+        };
+        let message = format!(
+            "{} seems to have {fields} columns with the DELIMITER {other}",
+            self.file.location
+        );
+        Err(Error::new(SqlState::BAD_COPY_FILE_FORMAT, message).with_hint(format!(
+            "Add OPTIONS ('delimiter' {other}), or ('delimiter' ',') if only commas separate them."
+        )))
     }
 
     fn begin(&mut self, first: Vec<String>, is_header: bool) {

@@ -18,6 +18,7 @@ use pivotwell_protocol::{Bytes, File, Result, SqlState};
 use tokio::sync::Semaphore;
 
 use super::access::Places;
+use super::databricks;
 use super::export::{Role, is_unfinished};
 use super::hive::{self, Constants};
 use super::managed;
@@ -238,13 +239,14 @@ impl Lister<'_> {
                 last_folder = (folder.to_owned(), self.enter(known, prefix, folder)?);
             }
             // Some programs mark each folder with an empty object.
-            let is_mark = object.size == 0 && !self.search.has_extension(name);
+            let is_empty = object.size == 0 && !databricks::is_mark(name);
+            let is_mark = is_empty && !self.search.has_extension(name);
             if let Some(inside) = last_folder.1.as_ref().filter(|_| !is_mark)
                 && self.search.is_data(&|| self.location_of(&format!("{prefix}{folder}")), name)?
             {
                 // The library drops the slash that ends a mark's key, so only a look tells.
                 let named = || Object { key: object.location.clone(), ..self.place.clone() };
-                if object.size > 0 || single(&named()).await?.is_some() {
+                if !is_empty || single(&named()).await?.is_some() {
                     files.push(pin(self.place, object, inside.clone()));
                 }
             }

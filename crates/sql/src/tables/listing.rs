@@ -19,7 +19,7 @@ use super::access::{Place, Places};
 use super::footer::{self, Footers};
 use super::growth::Growth;
 use super::search::{self, Search};
-use super::{csv, iceberg, keys, walk};
+use super::{csv, databricks, iceberg, keys, walk};
 
 /// So many are in memory while they are read only for their columns.
 const FOOTERS_AT_ONCE: usize = 1024;
@@ -55,6 +55,7 @@ pub enum Columns {
 pub struct Remembered {
     pub footers: Footers,
     pub iceberg: iceberg::Loaded,
+    commits: databricks::Commits,
     /// How many files it had when all were last listed.
     pub files: Mutex<Option<u64>>,
     /// Where one of its files was.
@@ -145,7 +146,7 @@ impl Lister {
     }
 
     async fn search(&self, location: &str, search: &Arc<Search>) -> Result<Vec<File>> {
-        let mut files = match self.places.locate(location)? {
+        let listed = match self.places.locate(location)? {
             Place::Bucket(prefix) => keys::find_files(&prefix, search, &self.places).await?,
             Place::Local(path) => {
                 let (places, search) = (self.places.clone(), search.clone());
@@ -155,6 +156,8 @@ impl Lister {
                 tokio::task::spawn_blocking(walking).await.map_err(Error::internal)??
             }
         };
+        let are_all = !search.prunes() && listed.iter().all(|it| it.location != location);
+        let mut files = self.remembered.commits.apply(listed, are_all, &self.places).await?;
         files.sort_unstable_by(|a, b| a.location.cmp(&b.location));
         search::check_partitions(&files, location)?;
         // A file that a link leads to says nothing of the table's own folder.

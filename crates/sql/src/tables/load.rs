@@ -9,7 +9,8 @@ use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::ObjectName;
 use pivotwell_catalog::{Table, TableDefinition};
 use pivotwell_dialect::{Json, UUID, to_error};
-use pivotwell_protocol::{Format, Result};
+use pivotwell_formats::scan::Rules;
+use pivotwell_protocol::{Error, Format, Result, SqlState};
 
 use super::ddl::parse_name;
 use super::remote::RemoteTables;
@@ -26,6 +27,7 @@ impl RemoteTables {
         &self,
         table: &ObjectName,
         columns: &[String],
+        force_null: &[String],
         location: &str,
         format: Format,
         is_in_utc: bool,
@@ -40,6 +42,7 @@ impl RemoteTables {
             }
         };
         let schema = as_written(&schema, matches!(format, Format::Csv(_)), is_in_utc);
+        let schema = forcing_null(&schema, force_null)?;
         let (name, location) = (format!("the files for {name}"), location.into());
         let files =
             self.pin_files(TableDefinition { name, location, schema, declared: true, format })?;
@@ -54,10 +57,23 @@ impl Tables {
     pub(super) async fn pin_files(&self, mut definition: TableDefinition) -> Result<PinnedTable> {
         let lister = self.lister_with(Arc::default());
         definition.location = lister.places.locate(&definition.location)?.to_string();
-        let statistics = create::define(&mut definition, &[], &lister).await?;
+        let statistics =
+            create::define(&mut definition, create::Stated::default(), &lister).await?;
         let files = Arc::new(Table { id: NAMELESS, definition, statistics, analyzed_at: None });
         Ok(PinnedTable::in_folder(files, lister))
     }
+}
+
+/// Marks the columns that `FORCE_NULL` names.
+fn forcing_null(schema: &Schema, names: &[String]) -> Result<Arc<Schema>> {
+    if let Some(name) = names.iter().find(|name| schema.fields().find(name).is_none()) {
+        let message = format!("FORCE_NULL column \"{name}\" not referenced by COPY");
+        return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+    }
+    let fields = schema.fields().iter().map(|field| {
+        Rules { forces_null: names.contains(field.name()), ..Rules::default() }.on(field)
+    });
+    Ok(Arc::new(Schema::new(fields.collect::<Vec<_>>())))
 }
 
 /// What only a cast can check or read is left as the text that the files have.

@@ -12,6 +12,7 @@ use itertools::Itertools;
 use pivotwell_catalog::TableDefinition;
 pub use pivotwell_executor::file_types::{DECLARED, column_type};
 use pivotwell_executor::file_types::{combine_nested, holds, merge, plain_type, with_field};
+use pivotwell_formats::scan::Renamed;
 use pivotwell_protocol::{Error, Format, Result, SqlState};
 
 use super::footer::Footer;
@@ -47,10 +48,6 @@ pub fn infer(footers: &[Arc<Footer>]) -> Result<SchemaRef> {
         }
     }
     Ok(Arc::new(Schema::new(fields)))
-}
-
-pub fn has_zones(given: &Schema) -> bool {
-    given.fields().iter().any(|it| it.metadata().contains_key(IN_A_ZONE))
 }
 
 /// A scan converts in UTC. So a column that is [`IN_A_ZONE`] keeps the files' type wherever the zone
@@ -200,6 +197,13 @@ pub fn declare(
 /// Checks that a file's rows can be read as rows of the table, once it has grown from `before`.
 pub fn check_fit(before: &TableDefinition, table: &TableDefinition, footer: &Footer) -> Result<()> {
     check_names(footer)?;
+    // Only a statement can say that two spellings are two columns.
+    let is_same = |it: &Renamed, has_both: bool| {
+        !(has_both && table.declared) && it.differs_only_in_capitals()
+    };
+    if let Some(renamed) = renamed_in(footer, &table.schema, &is_same) {
+        return Err(renamed.other_capitals_in(footer.location()));
+    }
     let mut in_common = 0;
     for field in footer.schema.fields() {
         let Ok(column) = table.schema.field_with_name(field.name()) else { continue };
@@ -215,6 +219,30 @@ pub fn check_fit(before: &TableDefinition, table: &TableDefinition, footer: &Foo
             .with_hint("Move the file out of the table's folder, or create the table again."));
     }
     Ok(())
+}
+
+/// A file to be loaded may lack columns, or have others. One that does both has more likely renamed
+/// a column, whose values the load would lose for good.
+pub fn check_load(columns: &Schema, footer: &Footer) -> Result<()> {
+    let Some(Renamed { wanted, found }) = renamed_in(footer, columns, &|_, is_known| !is_known)
+    else {
+        return Ok(());
+    };
+    let message =
+        format!("{} lacks \"{wanted}\", and has the unknown \"{found}\"", footer.location());
+    Err(Error::new(SqlState::BAD_COPY_FILE_FORMAT, message).with_hint(
+        "Columns are matched by name. List after the table's name those that the files have, or \
+         insert from an external table.",
+    ))
+}
+
+fn renamed_in<'a>(
+    footer: &'a Footer,
+    columns: &'a Schema,
+    may_stand_for: &dyn Fn(&Renamed<'a>, bool) -> bool,
+) -> Option<Renamed<'a>> {
+    let given = |column: &Field| footer.file.constants.iter().any(|it| it.0 == *column.name());
+    Renamed::find(columns.fields(), footer.schema.fields(), &given, may_stand_for)
 }
 
 fn check_names(footer: &Footer) -> Result<()> {

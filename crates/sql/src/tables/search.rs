@@ -10,6 +10,7 @@ use pivotwell_catalog::TableDefinition;
 use pivotwell_formats::scan::Rules;
 use pivotwell_protocol::{Error, File, Format, Result, SqlState};
 
+use super::databricks;
 use super::hive::{self, Conditions, Constants};
 use super::managed::{self, Manager};
 
@@ -124,12 +125,12 @@ impl Search {
         Ok(is_wanted.then_some(inside))
     }
 
-    /// Whether the file `name` of `folder` is to be read.
+    /// Whether the file `name` of `folder` is to be read, or says which of the others are.
     pub fn is_data(&self, folder: &dyn Fn() -> String, name: &str) -> Result<bool> {
         let extension = name.rsplit_once('.').map_or("", |(_, extension)| extension);
         let is_among = |all: &[&str]| ends_in(name, all);
         if is_hidden(name) {
-            return Ok(false);
+            return Ok(databricks::is_mark(name));
         } else if let Some(manager) = managed::by_file(name) {
             return Err(self.refusal(manager, folder().trim_end_matches("/metadata")));
         } else if is_backup(name) {
@@ -154,7 +155,7 @@ impl Search {
     pub fn found_nothing(&self, location: &str) -> Error {
         let format = self.format.0;
         Error::new(SqlState::UNDEFINED_FILE, format!("there are no {format} files in {location}"))
-            .with_hint("Names that start with \".\" or \"_\" are skipped, and so are notes such as README.md, and the parts of a COPY that has not ended.")
+            .with_hint("Names that start with \".\" or \"_\" are skipped, and so are notes such as README.md, the parts of a COPY that has not ended, and files that Databricks has not committed.")
     }
 }
 

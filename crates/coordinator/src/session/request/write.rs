@@ -61,11 +61,17 @@ impl Request {
 
     async fn plan_load(
         &mut self,
-        Load { table, columns, location, format }: &Load,
+        Load { table, columns, force_null, location, format }: &Load,
     ) -> Result<SentWrite> {
         let zone = self.viewer.variables.time_zone();
-        let (insertion, mut state, files) =
-            self.host.tables.load(table, columns, location, format.clone(), zone.is_utc())?;
+        let (insertion, mut state, files) = self.host.tables.load(
+            table,
+            columns,
+            force_null,
+            location,
+            format.clone(),
+            zone.is_utc(),
+        )?;
         pivotwell_dialect::set_time_zone(&mut state, zone);
         let rows = Some(self.lower_into(&insertion, state, files).await?.into());
         Ok(SentWrite { creates: None, layout: insertion.layout, rows, if_not_exists: false })

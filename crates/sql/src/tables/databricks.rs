@@ -1,0 +1,114 @@
+//! Leaves out the files that Databricks' transactional writes did not commit, or have replaced.
+//!
+//! Such a write puts its files straight into the table's folders, with `-tid-<id>-` in their names.
+//! It marks each folder with `_started_<id>` first, and with `_committed_<id>` last. The second
+//! lists, in JSON, the files that the write `added` and `removed`. Files of failed writes and of
+//! repeated tasks stay until a `VACUUM`, which later removes the marks too.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use pivotwell_protocol::{Bytes, Error, File, Result, SqlState};
+use serde::Deserialize;
+
+use super::access::Places;
+
+const STARTED: &str = "_started_";
+const COMMITTED: &str = "_committed_";
+const LARGEST_COMMIT: Bytes = Bytes::mib(64);
+const COMMITS_AT_ONCE: usize = 32;
+
+#[derive(Deserialize)]
+struct Commit {
+    added: HashSet<String>,
+    removed: HashSet<String>,
+}
+
+/// The commits that have been read, each by the location and the version of its mark.
+#[derive(Default)]
+pub struct Commits(Mutex<HashMap<Version, Arc<Commit>>>);
+
+type Version = (String, Option<String>);
+
+/// Whether a file of this name marks a write. A listing passes such files on to [`Commits::apply`].
+pub fn is_mark(name: &str) -> bool {
+    let id = name.strip_prefix(STARTED).or_else(|| name.strip_prefix(COMMITTED));
+    id.is_some_and(|id| !id.is_empty() && id.bytes().all(|byte| byte.is_ascii_digit()))
+}
+
+impl Commits {
+    /// The files that count, of those that were `listed` with their marks. If they `are_all` of the
+    /// table's, the commits whose marks have gone are forgotten.
+    pub async fn apply(
+        &self,
+        listed: Vec<File>,
+        are_all: bool,
+        places: &Places,
+    ) -> Result<Vec<File>> {
+        let (marks, mut files): (Vec<_>, Vec<_>) =
+            listed.into_iter().partition(|file| is_mark(split(file).1));
+        if are_all {
+            let present: HashSet<_> = marks.iter().map(version).collect();
+            self.0.lock().retain(|it, _| present.contains(it));
+        }
+        if marks.is_empty() {
+            return Ok(files);
+        }
+        let reading = marks.iter().filter_map(|mark| {
+            let (folder, name) = split(mark);
+            let write = (folder, name.strip_prefix(COMMITTED)?);
+            Some(async move { Ok::<_, Error>((write, self.read(mark, places).await?)) })
+        });
+        let reading = futures::stream::iter(reading.collect::<Vec<_>>());
+        let committed: HashMap<_, _> =
+            reading.buffer_unordered(COMMITS_AT_ONCE).try_collect().await?;
+        let started = marks.iter().map(split);
+        let started: HashSet<_> = started
+            .filter_map(|(folder, name)| Some((folder, name.strip_prefix(STARTED)?)))
+            .collect();
+        let removed = committed.iter().flat_map(|((folder, _), commit)| {
+            commit.removed.iter().map(move |name| (*folder, name.as_str()))
+        });
+        let removed: HashSet<_> = removed.collect();
+        files.retain(|file| {
+            let (folder, name) = split(file);
+            let is_committed = write_id(name).is_none_or(|id| match committed.get(&(folder, id)) {
+                Some(commit) => commit.added.contains(name),
+                None => !started.contains(&(folder, id)),
+            });
+            is_committed && !removed.contains(&(folder, name))
+        });
+        Ok(files)
+    }
+
+    async fn read(&self, mark: &File, places: &Places) -> Result<Arc<Commit>> {
+        if let Some(known) = self.0.lock().get(&version(mark)) {
+            return Ok(known.clone());
+        }
+        let text = places.read_whole(&mark.location, LARGEST_COMMIT).await?;
+        let commit = Arc::<Commit>::new(serde_json::from_slice(&text).map_err(|_| {
+            let message =
+                format!("{} does not say which files Databricks committed", mark.location);
+            Error::new(SqlState::WRONG_OBJECT_TYPE, message).with_hint(
+                "If the write has ended, run VACUUM in Databricks and then remove this file.",
+            )
+        })?);
+        self.0.lock().insert(version(mark), commit.clone());
+        Ok(commit)
+    }
+}
+
+fn version(mark: &File) -> Version {
+    (mark.location.clone(), mark.tag.clone())
+}
+
+/// Its folder and its name.
+fn split(file: &File) -> (&str, &str) {
+    file.location.rsplit_once('/').unwrap_or(("", &file.location))
+}
+
+fn write_id(name: &str) -> Option<&str> {
+    name.split_once("-tid-")?.1.split(['-', '.']).next()
+}

@@ -1,0 +1,17 @@
+# f45: files that Databricks had not committed were read
+
+**How it showed.** A failed write and its retry each left a file, and the sum was doubled.
+
+**Options.** Refusing every folder with `_started_` or `_committed_`, as for Delta, is the least code. But every plain write of
+Databricks leaves those marks, and most such folders were read rightly. Judging by names alone misses a task that ran twice and an
+overwrite, which only the commit's JSON tells.
+
+**Fix.** Listings pass the marks on, and `tables/databricks.rs` keeps a file if its write's commit lists it or no mark of the write
+is left, and no commit has removed it. A commit that cannot be parsed is 42809.
+
+**Limits.** The layout is taken from a report and Databricks' public description, and was not tried against Databricks. A write
+commits folder by folder, and a listing is not one moment, so a query that races a write may see part of it.
+
+**Test.** `tests/lake/test_databricks.py`.
+
+**Cost.** One read of each commit for each coordinator, which remembers it by its version. Other folders pay one look at each name.
