@@ -18,7 +18,7 @@ Format: the 20 bytes, which pyarrow and DuckDB pass over.
 
 **No fix is possible for the rest.** Flip the last bit of 20 in pyarrow's file of 10, 20, 40, and it is byte for byte pyarrow's file of
 10, 21, 40. A reader must give both the same rows, or refuse both, and so all that pyarrow writes by default.
-`test_f32_damage_that_makes_another_valid_file_changes_no_row` shows that, and is expected to fail. CSV is no different.
+`test_f32_only_a_checksum_finds_damage_that_makes_another_valid_file` shows that, and `docs/lake.md` states it as a limit. CSV is no different.
 
 **Second try.** No valid file was refused of eight with NaN, -0, the highest unsigned numbers, very long strings, far
 times and a dictionary with unused entries, written by pyarrow in seven ways and by DuckDB.

@@ -27,7 +27,6 @@ from pyiceberg import manifest, transforms
 from harness import iceberg, parquet, s3
 from harness.cluster import Cluster, wait_until
 from harness.postgres import Postgres
-from tests.bugs import known_issue
 from tests.fuzz import bounds
 
 
@@ -897,20 +896,20 @@ def test_f32_damage_in_the_footer_or_the_indexes_of_an_export_is_found(db, tmp_p
             db.execute("SELECT i FROM t WHERE i = 70")
 
 
-@known_issue(
-    "a value that damage changes within its bounds is not found in a file without checksums"
-)
-def test_f32_damage_that_makes_another_valid_file_changes_no_row(db, tmp_path):
-    """No reader can pass this: the damaged file is, byte for byte, what pyarrow writes of 21."""
+def test_f32_only_a_checksum_finds_damage_that_makes_another_valid_file(db, tmp_path):
+    """Without one, the damaged file is, byte for byte, what pyarrow writes of 21."""
+
+    def damaged(**options) -> bytes:
+        file = bytearray(parquet.written(pa.table({"n": [10, 20, 40]}), **options))
+        file[parquet.pages(file)[0].body[-16]] ^= 1
+        return bytes(file)
+
     plain = {"compression": "none", "use_dictionary": False}
-    file = bytearray(parquet.written(pa.table({"n": [10, 20, 40]}), **plain))
-    file[parquet.pages(file)[0].body[-16]] ^= 1
-    if file != parquet.written(pa.table({"n": [10, 21, 40]}), **plain):
-        pytest.skip("the two can be told apart")
-    (tmp_path / "a.parquet").write_bytes(file)
-    with may_refuse():
-        attach(db, tmp_path)
-        assert rows(db, "SELECT n FROM t ORDER BY n") == [(10,), (20,), (40,)]
+    assert damaged(**plain) == parquet.written(pa.table({"n": [10, 21, 40]}), **plain)
+    (tmp_path / "a.parquet").write_bytes(damaged(**plain, write_page_checksum=True))
+    attach(db, tmp_path)
+    with pytest.raises(psycopg.errors.DataCorrupted):
+        rows(db, "SELECT n FROM t ORDER BY n")
 
 
 @pytest.mark.parametrize(

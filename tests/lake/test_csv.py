@@ -130,7 +130,7 @@ def test_a_stray_quote_loses_nothing(client, name, write, tmp_path, columns, row
     [
         ("id;kg\n1;5\n", "", ""),
         ('"id";"kg"\r\n"1";"5"\r\n', "", ""),
-        ("id;kg, net\n1;5,0\n", "", ""),
+        ("id;town, county\n1;Oslo, Oslo\n", "", ""),
         ("id;kg\n1;5\n", "(id INT, kg INT)", ""),
         ("1;5\n", "", "'header' 'false'"),
     ],
@@ -192,3 +192,34 @@ def test_f47_a_load_takes_force_null(client, name, write, tmp_path):
     client.execute(f"{load}, FORCE_NULL (kg, day, note))")
     counts = f"SELECT count(*), count(kg), count(day), count(note) FROM {name}"
     assert client.run(counts).rows == [(6, 4, 4, 5)]
+
+
+@pytest.mark.parametrize(
+    ("fields", "odd"),
+    [
+        (["9.5", "n/a", "10.5"], "n/a"),
+        (["NA", "NA", "NA", "7"], "NA"),
+        (["kg", "9.5", "10.5", "Total"], "kg"),
+        (["9.5", '"1,200.25"'], "1,200.25"),
+        (['"9,5"', '"10,5"'], "9,5"),
+        (["02/01/2026", "01/12/2026"], "02/01/2026"),
+        (["2 Jan 2026", "1 Dec 2026"], "2 Jan 2026"),
+        (["2026-01-02", "NULL"], "NULL"),
+    ],
+)
+def test_f48_numbers_and_dates_are_not_taken_for_text(client, name, write, tmp_path, fields, odd):
+    other = "1,1.5,true,2026-01-02,2026-01-02 10:00:00Z,12345678901234567.89"
+    write(**{f"f{at}": f"Id,b,c,d,e,f,v\n{other},{it}\n" for at, it in enumerate(fields)})
+    error = assert_fails(client, create(name, tmp_path, "CSV"), "22P02", 'column "v"', f'"{odd}"')
+    client.execute(create(f"{name} {error.split('in queries: ')[1]}", tmp_path, "CSV"))
+    found = client.run(f"SELECT * FROM {name}").rows
+    assert sorted(row[-1] for row in found) == sorted(it.strip('"') for it in fields)
+
+
+@pytest.mark.parametrize(
+    "fields", [["f", "m", "f"], ["12", "12B", "n/a"], ["S", "M", "L", "42"], ["1.2.3", "1.2"]]
+)
+def test_f48_codes_stay_text(client, name, write, tmp_path, fields):
+    write(only="\n".join(["v", *fields]))
+    client.execute(create(name, tmp_path, "CSV"))
+    assert sorted(client.run(f"SELECT v FROM {name}").rows) == sorted((it,) for it in fields)

@@ -1,9 +1,7 @@
 """Which files of a folder are a table's, on a disk and in a bucket alike."""
 
-import pyarrow as pa
 import pytest
 
-from harness import parquet
 from tests.lake.conftest import ONE_ROW, assert_fails, create
 
 UUID = "6f1c2a52-3b0e-4a5d-9d7b-0c8f4e2a9b11"

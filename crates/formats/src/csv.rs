@@ -12,6 +12,7 @@ mod decode;
 mod delimiters;
 mod encode;
 mod infer;
+mod lookalikes;
 #[cfg(test)]
 mod tests;
 

@@ -4,6 +4,8 @@
 use arrow::compute::kernels::cast_utils::{Parser, string_to_timestamp_nanos};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Date32Type, TimeUnit};
 
+use super::lookalikes::Lookalike;
+
 /// So many digits survive a trip through a double, whatever they are.
 const SAFE_FLOAT_DIGITS: usize = 15;
 const MOST_FLOAT_DIGITS: usize = 17;
@@ -18,6 +20,7 @@ pub struct Candidates {
     has_digits_or_truth: bool,
     whole_digits: usize,
     scale: usize,
+    lookalike: Lookalike,
 }
 
 impl Default for Candidates {
@@ -28,12 +31,23 @@ impl Default for Candidates {
         });
         let others = [Boolean, Int64, Float64, Decimal128(DECIMAL128_MAX_PRECISION, 0), Date32];
         let types = others.into_iter().chain(timestamps).collect();
-        Self { types, has_digits_or_truth: false, whole_digits: 0, scale: 0 }
+        let lookalike = Lookalike::default();
+        Self { types, has_digits_or_truth: false, whole_digits: 0, scale: 0, lookalike }
     }
 }
 
 impl Candidates {
     pub fn see(&mut self, text: &[u8]) {
+        self.keep_those_that_hold(text);
+        self.lookalike.see(text.trim_ascii(), !self.types.is_empty());
+    }
+
+    /// The field that makes the column text, if the column looks like numbers or dates.
+    pub fn obstacle(&self) -> Option<String> {
+        self.lookalike.obstacle().filter(|_| self.types.is_empty())
+    }
+
+    fn keep_those_that_hold(&mut self, text: &[u8]) {
         if self.types.is_empty() {
             return;
         }
@@ -54,6 +68,7 @@ impl Candidates {
 
     /// Takes in the texts that `other` has seen.
     pub fn narrow(&mut self, other: &Self) {
+        self.lookalike.add(&other.lookalike);
         self.has_digits_or_truth |= other.has_digits_or_truth;
         self.whole_digits = self.whole_digits.max(other.whole_digits);
         self.scale = self.scale.max(other.scale);

@@ -9,7 +9,8 @@ use std::collections::HashSet;
 use std::future::ready;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use datafusion::sql::sqlparser::ast::Ident;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use pivotwell_catalog::{Statistics, TableDefinition};
@@ -31,6 +32,7 @@ use super::search::Search;
 use crate::statistics;
 
 const PART_BYTES: u64 = 16 << 20;
+const SHOWN_CHARS: usize = 60;
 const FILES_AT_ONCE: usize = 8;
 /// The start of the first file tells how long a record is.
 const SAMPLE_BYTES: u64 = 512 << 10;
@@ -284,7 +286,38 @@ fn infer(surveys: &[Survey]) -> Result<SchemaRef> {
             .with_hint("List them in the statement."));
     }
     let fields = columns.iter().map(|(name, types)| Field::new(name, types.best(), true));
-    Ok(Arc::new(Schema::new(fields.collect_vec())))
+    let schema = Schema::new(fields.collect_vec());
+    match columns.iter().find_map(|(name, types)| Some((name, types.obstacle()?))) {
+        Some((name, field)) => Err(ambiguous_type(name, &field, &schema)),
+        None => Ok(Arc::new(schema)),
+    }
+}
+
+fn ambiguous_type(name: &str, field: &str, inferred: &Schema) -> Error {
+    let declared = inferred.fields().iter().map(|column| {
+        let data_type = match column.data_type() {
+            DataType::Boolean => "BOOLEAN".into(),
+            DataType::Int64 => "BIGINT".into(),
+            DataType::Float64 => "FLOAT8".into(),
+            DataType::Decimal128(digits, scale) => format!("NUMERIC({digits}, {scale})"),
+            DataType::Date32 => "DATE".into(),
+            DataType::Timestamp(unit, zone) => {
+                let digits = if *unit == TimeUnit::Nanosecond { "(9)" } else { "" };
+                format!("TIMESTAMP{}{digits}", if zone.is_some() { "TZ" } else { "" })
+            }
+            _ => "TEXT".into(),
+        };
+        format!("{} {data_type}", Ident::with_quote('"', column.name()))
+    });
+    let field: String = field.chars().take(SHOWN_CHARS).collect();
+    let message = format!("column \"{name}\" looks like numbers or dates, but has \"{field}\"");
+    Error::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
+        .with_detail("As text, its values would sort and compare letter by letter.")
+        .with_hint(format!(
+            "If that means NULL, give it as the option 'null'. Otherwise declare the columns, and \
+             convert the text in queries: ({})",
+            declared.collect_vec().join(", ")
+        ))
 }
 
 /// What the headers call each of the table's columns. Declared names that are not the headers' own
