@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.fuzz import bounds, conditions, exports, parameters, sessions, statements, windows
+from tests.fuzz import bounds, conditions, exports, meetings, parameters, sessions, statements, windows
 from tests.fuzz.expressions.run import servers
 from tests.fuzz.rounds import FIRST_VOLATILE_SEED, play
 
@@ -33,6 +33,12 @@ def test_random_conditions(tmp_path):
 def test_whole_statements_agree_with_postgres(tmp_path, first):
     found = statements.fuzz(tmp_path, range(first, first + 200))
     assert not [shown for verdict, shown in found if verdict not in ("same", "invalid")]
+
+
+def test_declared_types_meet_as_in_postgres(tmp_path):
+    found = list(meetings.fuzz(tmp_path, range(1, 601)))
+    assert not [shown for verdict, shown in found if verdict not in ("same", "invalid")]
+    assert sum(verdict == "same" for verdict, _ in found) > 570
 
 
 def test_false_statistics_change_no_answer(tmp_path):

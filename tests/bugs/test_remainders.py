@@ -266,11 +266,15 @@ def test_c50_max_spool_is_that_of_the_cluster(tmp_path):
 
 
 RARE_TYPES = """
-    CREATE TABLE cents (k numeric(10, 2)); INSERT INTO cents VALUES (2.5);
-    CREATE TABLE wide (k numeric(38, 20)); INSERT INTO wide VALUES (2.5);
-    CREATE TABLE fine (at timestamp); INSERT INTO fine VALUES ('2020-01-01');
-    CREATE TABLE coarse (at timestamp(0)); INSERT INTO coarse VALUES ('2020-01-01');
-    CREATE TABLE words (v varchar(9), c char(4), n name);
+    CREATE TABLE cents (k numeric(10, 2)) WITH (copies = 1);
+    INSERT INTO cents VALUES (2.5);
+    CREATE TABLE wide (k numeric(38, 20)) WITH (copies = 1);
+    INSERT INTO wide VALUES (2.5);
+    CREATE TABLE fine (at timestamp) WITH (copies = 1);
+    INSERT INTO fine VALUES ('2020-01-01');
+    CREATE TABLE coarse (at timestamp(0)) WITH (copies = 1);
+    INSERT INTO coarse VALUES ('2020-01-01');
+    CREATE TABLE words (v varchar(9), c char(4), n name) WITH (copies = 1);
     INSERT INTO words VALUES ('a ', 'a', NULL)"""
 SINCE_THE_FIXES = {
     "SELECT k::text FROM cents JOIN wide USING (k)": ["2.50"],
@@ -290,7 +294,6 @@ OLDER = {
 RARE_CASES = SINCE_THE_FIXES | OLDER
 
 
-@known_issue("USING, set operations and coalesce of a few rare types differ from PostgreSQL's")
 @pytest.mark.parametrize("sql", RARE_CASES, ids=range(len(RARE_CASES)))
 def test_q139_rare_types_meet_as_in_postgresql(small, sql):
     small.execute(RARE_TYPES)

@@ -714,7 +714,6 @@ def test_q132_a_cast_to_names_is_a_key_of_its_own_unless_it_is_of_names(agree, v
     agree(two_keys(value, "name[]"))
 
 
-@known_issue("grouping sets miscount the keys beside a cast to timestamp(6)")
 def test_q132_a_cast_to_six_decimals_is_a_key_of_its_own(agree):
     agree(two_keys("ts", "timestamp(6)"))
 
@@ -739,7 +738,6 @@ def test_q133_a_varchar_and_a_name_keep_their_types(agree, sql):
     agree(sql)
 
 
-@known_issue("a varchar parameter that a subquery selects is taken for text")
 def test_q133_a_parameter_stays_a_varchar(agree):
     agree("""PREPARE p (varchar) AS SELECT (SELECT $1) = c FROM codes ORDER BY c;
         EXECUTE p ('a ')""")

@@ -8,6 +8,7 @@
 mod archive;
 mod backup;
 mod cached;
+mod column_types;
 mod contents;
 mod counts;
 mod database;
@@ -17,7 +18,6 @@ mod home;
 mod lease;
 mod manifests;
 mod migrations;
-mod numerics;
 mod ownership;
 mod passes;
 mod recorder;

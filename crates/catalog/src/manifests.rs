@@ -218,7 +218,7 @@ fn next<T: Default + DeserializeOwned>(rest: &[u8]) -> postcard::Result<(T, &[u8
     if rest.is_empty() { Ok((T::default(), rest)) } else { postcard::take_from_bytes(rest) }
 }
 
-fn read_layout(copies: usize, encoded: &[u8]) -> postcard::Result<Layout> {
+pub(crate) fn read_layout(copies: usize, encoded: &[u8]) -> postcard::Result<Layout> {
     let (rules, rest) = postcard::take_from_bytes(encoded)?;
     let ((keys, lengths), rest) = next(rest)?;
     let (conversions, _) = next(rest)?;

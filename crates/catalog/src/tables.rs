@@ -16,7 +16,7 @@ use crate::contents::Edit;
 use crate::database::repeated;
 use crate::manifests::{REVISION, mark_dropped};
 use crate::statistics::{decode_schema, encode_schema};
-use crate::{Catalog, Database, Durability, Row, Statistics, Transaction, numerics, values};
+use crate::{Catalog, Database, Durability, Row, Statistics, Transaction, column_types, values};
 
 /// The counter that every change to a table advances. It also gives out their ids.
 const VERSION: &str = "tables";
@@ -55,7 +55,6 @@ pub(crate) struct Registry {
 impl TableDefinition {
     /// Of a table whose files the workers keep.
     pub fn stored(name: String, schema: SchemaRef) -> Self {
-        let schema = numerics::marked(schema);
         Self { name, location: String::new(), schema, declared: false, format: Format::default() }
     }
 
@@ -247,7 +246,12 @@ pub(crate) fn undefined(name: &str) -> Error {
 
 fn select(db: &Transaction, condition: &str, parameters: &[crate::Value]) -> Result<Vec<Table>> {
     let columns = "id, name, location, schema, declared, statistics, analyzed_at, format";
-    db.map(&format!("SELECT {columns} FROM tables WHERE {condition}"), parameters, read_table)
+    let layout = "(SELECT rules FROM stored_tables WHERE stored_tables.id = tables.id)";
+    db.map(
+        &format!("SELECT {columns}, {layout} FROM tables WHERE {condition}"),
+        parameters,
+        read_table,
+    )
 }
 
 fn read_table(row: &Row) -> Result<Table> {
@@ -255,11 +259,16 @@ fn read_table(row: &Row) -> Result<Table> {
     let padded = row.get::<Option<Vec<u8>>>(7)?.map(|bytes| [&bytes[..], &[0; 8]].concat());
     let format = padded.map(|bytes| postcard::from_bytes(&bytes));
     let (location, schema) = (row.get::<String>(2)?, decode_schema(&row.get::<Vec<u8>>(3)?)?);
+    let layout = row.get::<Option<Vec<u8>>>(8)?.map(|it| crate::manifests::read_layout(0, &it));
+    let layout = layout.transpose().map_err(Error::internal)?.unwrap_or_default();
     Ok(Table {
         id: row.get(0)?,
         definition: TableDefinition {
             name: row.get(1)?,
-            schema: if location.is_empty() { numerics::upgraded(schema) } else { schema },
+            schema: column_types::upgraded(
+                schema,
+                location.is_empty().then_some(&layout.constraints),
+            ),
             location,
             declared: row.get(4)?,
             format: format.transpose().map_err(Error::internal)?.unwrap_or_default(),

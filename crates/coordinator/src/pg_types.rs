@@ -6,4 +6,4 @@ pub mod text;
 pub mod types;
 
 pub use rows::{TextColumn, as_text};
-pub use types::{numeric_modifier, postgres_type, type_modifier, type_size};
+pub use types::{numeric_modifier, postgres_type, type_modifier, type_size, with_utc_offset};

@@ -56,7 +56,7 @@ pub use engine::Engine;
 pub use host::serve_as_sandbox;
 pub use interrupt::Interrupt;
 use maintenance::{INCOMPLETE_TABLES, Maintenance};
-pub use parameters::{Parameter, Value, has_open_modifier};
+pub use parameters::{Parameter, Value};
 use pg_catalog::Assignment;
 use prepared::Prepared;
 pub use prepared::{duplicate_statement, no_statement};
@@ -133,7 +133,8 @@ pub enum Release {
 }
 
 pub struct Description {
-    pub parameters: Vec<DataType>,
+    /// A NULL of the type of each.
+    pub parameters: Vec<Parameter>,
     /// `None` if the statement has no rows.
     pub columns: Option<SchemaRef>,
 }
@@ -246,11 +247,11 @@ impl Session {
         self.interrupt.guard(planning::parse(&self.engine, &self.identity, sql, marks)).await
     }
 
-    /// `declared` has an entry for each parameter, with its type if the client gave one.
+    /// `declared` has a NULL for each parameter, with its type if the client gave one.
     pub async fn describe(
         &self,
         statement: &Statement,
-        declared: Vec<Option<DataType>>,
+        declared: Vec<Parameter>,
     ) -> Result<Description> {
         self.activity.note_statement(&statement.text);
         self.check_usable(Some(statement))?;
@@ -259,15 +260,18 @@ impl Session {
             self.check_still_admin().await?;
         }
         let (parameters, schema) = if statement.place().is_some() {
-            let (parameters, schema) = self.describe_query(statement, declared).await?;
+            let (parameters, schema) = self.describe_bound(statement, declared).await?;
             (parameters, Some(schema))
         } else if statement.command == Command::Write && !declared.is_empty() {
             self.authorize(statement).await?;
-            let request =
-                self.request(statement, declared.into_iter().map(Parameter::null).collect());
+            let request = self.request(statement, declared);
             (self.interrupt.guard(request.describe_write()).await?, None)
         } else {
-            (declared.into_iter().map(|given| given.unwrap_or(DataType::Utf8)).collect(), None)
+            let or_text = |it: Parameter| Parameter {
+                data_type: it.data_type.or(Some(DataType::Utf8)),
+                ..it
+            };
+            (declared.into_iter().map(or_text).collect(), None)
         };
         let columns = match &statement.command {
             Command::Explain { .. } => Some(text_schema([PLAN_COLUMN])),

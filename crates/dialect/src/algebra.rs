@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, DFSchema, JoinConstraint, JoinType, NullEquality, Result};
 use datafusion::functions_window::row_number::row_number_udwf;
@@ -16,7 +16,7 @@ use datafusion::logical_expr::{
 };
 use pivotwell_visit::{PlanWalks, TreeNode};
 
-use crate::functions::{Kind, holds_plain_numeric, is_varying, provisional_type, varying};
+use crate::functions::{holds_plain_numeric, provisional_type};
 use crate::typing::{common_type, is_quoted};
 
 pub fn take(plan: Arc<LogicalPlan>) -> LogicalPlan {
@@ -104,22 +104,12 @@ pub fn union(inputs: Vec<Arc<LogicalPlan>>, names: &[Column]) -> Result<LogicalP
         let nullable = inputs.iter().any(|input| input.schema().field(at).is_nullable());
         let mut field = inputs[0].schema().field(at).as_ref().clone();
         if inputs.iter().any(|input| input.schema().field(at).metadata() != field.metadata()) {
-            field = of_unlike(field, inputs.iter().map(|input| input.schema().field(at)));
+            field.metadata_mut().clear();
         }
         (name.relation.clone(), Arc::new(field.with_name(&name.name).with_nullable(nullable)))
     });
     let schema = Arc::new(DFSchema::new_with_metadata(fields.collect(), Default::default())?);
     Ok(LogicalPlan::Union(Union { inputs, schema }))
-}
-
-/// The field in which values of different marks meet. It is a `varchar` if the first that has a type is,
-/// and none is a `name`.
-fn of_unlike<'f>(field: Field, mut parts: impl Iterator<Item = &'f FieldRef> + Clone) -> Field {
-    let has_name = parts.clone().any(|it| Kind::of(it) == Some(Kind::Name));
-    match parts.find(|it| !matches!(it.data_type(), DataType::Null | DataType::Utf8)) {
-        Some(first) if is_varying(first) && !has_name => varying(field, None),
-        _ => field.with_metadata(Default::default()),
-    }
 }
 
 /// `VALUES`, of one or more rows. A column has the type in which its cells meet, if there is one.
@@ -145,10 +135,7 @@ pub fn values(values: Vec<Vec<Expr>>) -> Result<LogicalPlan> {
         let field = Field::new(format!("column{}", at + 1), data_type, nullable);
         let mut marks = cells.iter().filter(|it| !it.data_type().is_null()).map(|it| it.metadata());
         let shared = marks.next().filter(|first| marks.all(|other| other == *first));
-        fields.push(match shared {
-            Some(marks) => field.with_metadata(marks.clone()),
-            None => of_unlike(field, cells.iter()),
-        });
+        fields.push(field.with_metadata(shared.cloned().unwrap_or_default()));
     }
     let schema = Arc::new(DFSchema::from_unqualified_fields(fields.into(), Default::default())?);
     Ok(LogicalPlan::Values(Values { schema, values }))

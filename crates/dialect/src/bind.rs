@@ -33,7 +33,6 @@ use datafusion::sql::sqlparser::ast::{
 };
 use pivotwell_protocol::SqlState;
 
-pub use self::from::SHARED_KEYS;
 use self::from::{Relation, renamed};
 pub use self::keys::TableKeys;
 pub use self::kinds::printed;

@@ -60,13 +60,14 @@ pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS};
 pub use self::deferred::{Attempt, CHECKED};
 pub use self::json::{JSON_JOINED, JSON_SCALAR, Json, TO_JSON};
 pub use self::kinds::{
-    ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, BYTE_NUMBER, ITEMS, ITEMS_OF_KIND, Kind, OF_KIND,
+    ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, BYTE_NUMBER, DIMENSIONS, ITEMS, ITEMS_OF_KIND, TYPED,
+    as_typed, cast_of_text, cut_to, has_dimensions, is_list_of_lists, with_dimensions, with_type,
 };
 pub use self::math::{of_decimals, of_double, rounded_type};
 pub use self::number::{
-    Extended, NUMERIC_SERIES, Number, Numbers, PROVISIONAL_NUMERIC, RANGE_KEY, STATED_SCALE,
-    holds_plain_numeric, is_fraction, is_number, is_plain_numeric, moved_range_keys, plain_numeric,
-    plain_numerics, provisional_type, steps_of_series, type_as_written, with_replaced,
+    Extended, NUMERIC_SERIES, Number, Numbers, PROVISIONAL_NUMERIC, RANGE_KEY, holds_plain_numeric,
+    is_fraction, is_number, is_plain_numeric, moved_range_keys, plain_numeric, plain_numerics,
+    provisional_type, steps_of_series, type_as_written, with_replaced,
 };
 pub use self::numeric::{
     ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, REMAINDER, SUBTRACT, lost_float, numbers,
@@ -75,10 +76,7 @@ pub use self::order::{
     KEYED, KEYED_CHARACTERS, OF_KEYED, ORDER_KEY, for_sorting, is_equal_by_key, is_ordered_by_key,
     is_padded, key_of, keyed, of_keyed,
 };
-pub use self::padded::{
-    IN_ROW, TO_CHARACTER, TO_VARYING, TRIM_ITEMS, WITH_SPACES, is_varying, only_marks_varchar,
-    padded, padded_width, varying, varying_length,
-};
+pub use self::padded::{IN_ROW, TO_CHARACTER, TO_VARYING, TRIM_ITEMS, WITH_SPACES, padded_width};
 pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
 pub use self::printing::{PRINT, is_printed, is_row, print};
 pub use self::regex::RESPELL_REGEX;
@@ -90,6 +88,7 @@ pub use self::stock::{stock_roles, with_all_types};
 pub use self::strings::OVERLAY;
 pub use self::text::{AT_LEAST_ZERO, quote_name};
 use crate::error::raise;
+use crate::sql_type::{BaseType, SqlType};
 
 pub(crate) type Function = LazyLock<Arc<ScalarUDF>>;
 
@@ -354,19 +353,16 @@ impl ScalarUDFImpl for Definition {
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
         let types: Vec<_> = call.arg_fields.iter().map(|it| it.data_type().clone()).collect();
         let field = Field::new(self.name, self.return_type(&types)?, true);
-        let kind = match call.scalar_arguments {
-            [_, Some(kind)] if self.name == OF_KIND.name() => Kind::called(&kind.to_string()),
-            _ => None,
-        };
-        let field = kind.into_iter().fold(field, |field, kind| kind.mark(field));
-        let width = match call.scalar_arguments {
-            [_, Some(length)] if self.name == TO_VARYING.name() => {
-                return Ok(Arc::new(varying(field, length.to_string().parse().ok())));
+        let declared = match call.scalar_arguments {
+            _ if self.name == DIMENSIONS.name() => return Ok(Arc::new(with_dimensions(field))),
+            [_, Some(name)] if self.name == TYPED.name() => SqlType::parse(&name.to_string()),
+            [_, Some(_)] if self.name == TO_VARYING.name() => Some(BaseType::Varchar.into()),
+            [_, Some(width)] if self.name == TO_CHARACTER.name() => {
+                width.to_string().parse().ok().map(SqlType::character)
             }
-            [_, Some(width)] if self.name == TO_CHARACTER.name() => width.to_string().parse().ok(),
             _ => None,
         };
-        Ok(Arc::new(width.into_iter().fold(field, padded)))
+        Ok(Arc::new(declared.into_iter().fold(field, |field, declared| declared.mark(field))))
     }
 
     fn is_strict(&self) -> bool {

@@ -36,6 +36,7 @@ mod sampling;
 mod session;
 mod simplify;
 pub mod size;
+mod sql_type;
 mod subquery;
 mod syntax;
 #[cfg(test)]
@@ -46,17 +47,16 @@ mod with;
 
 pub use aggregates::{Collector, Fold, is_exact_aggregate};
 pub use algebra::values;
-pub use bind::SHARED_KEYS;
 pub use bind::{TableKeys, printed};
 pub use deferral::defer_errors;
 pub use empty::assume_empty;
 pub use error::{raise, to_error};
 pub use functions::{
-    Attempt, CHECK_UNIQUE, CHECKED, FIT_DIGITS, FIT_LENGTH, FIT_SCALE, Json, Kind, PROVISIONAL,
-    PROVISIONAL_NUMERIC, STATED_SCALE, TO_CHARACTER, TO_VARYING, UUID, array_items, as_cast,
-    float_text, holds_plain_numeric, is_internal, is_number, is_plain_numeric, is_row, is_varying,
-    moved_range_keys, operator_of, padded, padded_width, plain_numeric, print, provisional_type,
-    quote_name, read_bytea, varying, written_cast,
+    Attempt, CHECK_UNIQUE, CHECKED, FIT_DIGITS, FIT_LENGTH, FIT_SCALE, Json, PROVISIONAL,
+    PROVISIONAL_NUMERIC, TO_CHARACTER, UUID, array_items, as_cast, cut_to, float_text,
+    has_dimensions, holds_plain_numeric, is_internal, is_number, is_plain_numeric, is_row,
+    moved_range_keys, operator_of, padded_width, plain_numeric, print, provisional_type,
+    quote_name, read_bytea, with_dimensions, written_cast,
 };
 pub use limits::check_length;
 pub use local_time::{
@@ -69,11 +69,15 @@ pub use parse::{parse, tokenize, tokens_until_error};
 pub use plan::plan;
 pub use sampling::split_sample;
 pub use session::{CATALOG, SCHEMA, rounded_time, session_state};
+pub use sql_type::{BaseType, Modifier, SqlType};
 pub use syntax::{
     MOST_DIMENSIONS, beyond_decimals, call, inner_arrays, macro_names, name_with_queries_in,
-    without_dimensions, yields_rows,
+    typed_as, without_dimensions, yields_rows,
 };
-pub use typing::{ParameterTypes, field_has_spellings, input_schema, with_own_spaces, with_spaces};
+pub use typing::{
+    ParameterTypes, declared_types, field_has_spellings, have_modifiers, input_schema,
+    with_own_spaces, with_spaces,
+};
 pub use views::{
     Definition, Relations, SealedViews, StoredView, UsedViews, relations_of_view, table_name,
     with_view_names_lowered,

@@ -15,7 +15,7 @@ use pivotwell_visit::TreeNode;
 
 use crate::StartTimes;
 use crate::algebra::{contains, map_exprs, map_inputs, mentions};
-use crate::functions::{NAMED_CAST, only_marks_varchar};
+use crate::functions::{NAMED_CAST, TYPED};
 use crate::guards::{hide_case, show_case};
 use crate::local_time::{LocalTime, on_the_column};
 use crate::typing::input_schema;
@@ -123,7 +123,7 @@ fn keep_apart(expr: Expr) -> Result<Transformed<Expr>> {
 
 fn unwrapped(expr: Expr) -> Transformed<Expr> {
     match expr {
-        Expr::ScalarFunction(mut call) if call.func == *NAMED_CAST || only_marks_varchar(&call) => {
+        Expr::ScalarFunction(mut call) if call.func == *NAMED_CAST || call.func == *TYPED => {
             Transformed::yes(call.args.swap_remove(0))
         }
         case @ Expr::Case(_) => Transformed::yes(show_case(case)),

@@ -23,8 +23,9 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::VisitMut;
 
 pub use self::arrays::without_dimensions;
-pub use self::exprs::{beyond_decimals, call};
+pub use self::exprs::{beyond_decimals, call, typed_as};
 pub use self::hooks::Hooks;
+pub use self::hooks::precision_and_scale;
 pub use self::macros::{MOST_DIMENSIONS, inner_arrays, macro_names};
 pub use self::select_list::yields_rows;
 pub use self::tables::{SeriesColumn, all_of, list_name, typed_series};

@@ -6,6 +6,7 @@
 
 mod arithmetic;
 mod composite;
+mod declared;
 mod expr;
 mod floats;
 mod idle_casts;
@@ -18,6 +19,7 @@ mod parameters;
 mod recursion;
 mod sets;
 mod text;
+mod text_types;
 mod time;
 mod unify;
 mod zeros;
@@ -37,29 +39,32 @@ use datafusion::logical_expr::{
 use pivotwell_protocol::SqlState;
 use pivotwell_visit::TreeNode;
 
-pub use self::expr::{coerce, compare, convert, has_order, is_comparison};
-pub use self::idle_casts::{modifiers, without_idle_casts};
+pub use self::declared::{declared_type, declared_types, have_modifiers};
+pub use self::expr::{coerce, compare, convert, has_order};
+pub use self::idle_casts::without_idle_casts;
 pub use self::implicit::is_quoted;
 pub use self::keys::field_has_spellings;
 pub use self::numbers::is_integer_series;
 pub use self::order::keep as keep_order;
 pub use self::parameters::ParameterTypes;
-pub use self::text::{branches, with_own_spaces, with_spaces};
+pub use self::text::{with_own_spaces, with_spaces};
 pub use self::unify::common_type;
 use crate::algebra::{
     any_node, columns, contains, map_exprs, map_inputs, named, project, refresh, take,
 };
 use crate::functions::{
-    NAMED_CAST, Number, OF_KIND, PROVISIONAL, ROW, TO_NUMERIC, UNTYPED, failure, only_marks_varchar,
+    DIMENSIONS, NAMED_CAST, Number, PROVISIONAL, ROW, TEXT, TO_NUMERIC, TYPED, UNTYPED, failure,
 };
 use crate::local_time::{is_instant, read_instants};
 use crate::simplify::Simplifier;
+use crate::sql_type::SqlType;
 use crate::subquery::{is_outer, is_subquery, may_be_lateral};
+use crate::views::plan_behind;
 use crate::with::{computed_once, may_be_correlated};
 
 pub fn resolve(plan: LogicalPlan, simplifier: &Simplifier) -> Result<LogicalPlan> {
-    let (keeps_zeros, keeps_varchar) = (zeros::can_show(&plan), text::has_characters(&plan));
-    let mut typing = Typing { keeps_zeros, keeps_varchar, ..Typing::new(simplifier) };
+    let (keeps_zeros, keeps_text_types) = (zeros::can_show(&plan), text_types::can_differ(&plan));
+    let mut typing = Typing { keeps_zeros, keeps_text_types, ..Typing::new(simplifier) };
     typing.plan(plan).and_then(read_instants)
 }
 
@@ -90,16 +95,8 @@ pub fn number_of_constant(constant: Expr) -> Option<Number> {
     Number::of_scalar(simplifier.expr(typed, &schema).ok()?.as_literal()?)
 }
 
-/// The type that a column of a plan as written will have. Its outer references mean the `enclosing`
+/// The field that a column of a plan as written will have. Its outer references mean the `enclosing`
 /// rows, which are listed from the outermost.
-pub fn final_type(
-    plan: &LogicalPlan,
-    column: &Column,
-    enclosing: &[Arc<LogicalPlan>],
-) -> Result<DataType> {
-    Ok(final_field(plan, column, enclosing)?.data_type().clone())
-}
-
 #[recursive::recursive]
 fn final_field(
     plan: &LogicalPlan,
@@ -107,6 +104,9 @@ fn final_field(
     enclosing: &[Arc<LogicalPlan>],
 ) -> Result<FieldRef> {
     let at = plan.schema().index_of_column(column)?;
+    if let Some(view) = plan_behind(plan) {
+        return final_field(&view, &view.schema().qualified_field(at).into(), &[]);
+    }
     let source = match plan {
         // `INTERSECT` and `EXCEPT` have the types of both sides.
         LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => None,
@@ -172,8 +172,8 @@ struct Typing<'a> {
     parameters: Option<ParameterTypes>,
     /// Whether `numeric`s of different scales each keep their own where they meet in a column.
     keeps_zeros: bool,
-    /// Whether a computed `varchar` must be told from `text`.
-    keeps_varchar: bool,
+    /// Whether computed texts are marked with their types. See [`text_types::can_differ`].
+    keeps_text_types: bool,
 }
 
 impl<'a> Typing<'a> {
@@ -184,8 +184,12 @@ impl<'a> Typing<'a> {
             simplifier,
             parameters: None,
             keeps_zeros: false,
-            keeps_varchar: true,
+            keeps_text_types: true,
         }
+    }
+
+    fn keeps(&self) -> sets::Keeps {
+        sets::Keeps { zeros: self.keeps_zeros, text_types: self.keeps_text_types }
     }
 
     #[recursive::recursive]
@@ -212,11 +216,11 @@ impl<'a> Typing<'a> {
         }
         let typed = match plan {
             LogicalPlan::TableScan(_) => self.exprs(plan).and_then(as_read),
-            LogicalPlan::Union(node) => sets::union_all(node, self.keeps_zeros),
+            LogicalPlan::Union(node) => sets::union_all(node, self.keeps()),
             LogicalPlan::Distinct(Distinct::All(input)) => sets::distinct(take(input)),
             LogicalPlan::Limit(node) => map_inputs(self.limit(node)?, order::keep_for_limit),
             LogicalPlan::Sort(_) => return order::break_ties(keys::plan(self.exprs(plan)?)?),
-            LogicalPlan::Values(node) => sets::values(node, self.keeps_zeros, |value| {
+            LogicalPlan::Values(node) => sets::values(node, self.keeps(), |value| {
                 self.expr(value, &Arc::new(DFSchema::empty()))
             }),
             LogicalPlan::Aggregate(_) => order::sort_distinct(self.exprs(order::imply(plan)?)?),
@@ -230,7 +234,7 @@ impl<'a> Typing<'a> {
             _ if computed_once(&plan).is_some() => {
                 return order::keep_past_mark(self.exprs(plan)?);
             }
-            LogicalPlan::Unnest(_) => self.exprs(plan).and_then(text::unnested),
+            LogicalPlan::Unnest(_) => self.exprs(plan).and_then(text_types::unnested),
             _ => self.exprs(plan),
         };
         keys::plan(typed?)
@@ -251,7 +255,16 @@ impl<'a> Typing<'a> {
     }
 
     fn join_inputs(&mut self, mut join: Join) -> Result<LogicalPlan> {
-        join.left = Arc::new(self.plan(take(join.left))?);
+        // `INTERSECT` and `EXCEPT` drop the left side's copies only once it has the type of both.
+        let (left, drops_copies) = match take(join.left) {
+            LogicalPlan::Distinct(Distinct::All(rows))
+                if join.null_equality == NullEquality::NullEqualsNull =>
+            {
+                (take(rows), true)
+            }
+            other => (other, false),
+        };
+        join.left = Arc::new(self.plan(left)?);
         let enclosing = self.scopes.len();
         if may_be_lateral(&join, self.subqueries) {
             self.scopes.push(join.left.schema().clone());
@@ -264,7 +277,7 @@ impl<'a> Typing<'a> {
             if let Some(parameters) = &mut self.parameters {
                 parameters.unify_columns(&[join.left.clone(), join.right.clone()]);
             }
-            return sets::intersect_or_except(join, self.keeps_zeros);
+            return sets::intersect_or_except(join, drops_copies, self.keeps());
         }
         let keys = join.on.drain(..).map(|(left, right)| binary_expr(left, Operator::Eq, right));
         join.filter = keys.chain(join.filter).reduce(Expr::and);
@@ -358,16 +371,20 @@ impl<'a> Typing<'a> {
             return Ok(*alias.expr);
         }
         Ok(match expr {
+            Expr::Literal(text, Some(mark))
+                if !self.keeps_text_types && SqlType::in_metadata(&mark).is_some() =>
+            {
+                lit(text)
+            }
             constant if is_quoted(&constant) => constant,
             Expr::Column(column) => schema.qualified_field_from_column(&column)?.into(),
             Expr::OuterReferenceColumn(field, column) => self.outer(field, column)?,
             Expr::Literal(value, _) => numbers::constant(value)?,
             Expr::ScalarSubquery(subquery) => {
-                let mut value = Expr::ScalarSubquery(self.subquery(subquery, scope)?);
-                match self.keeps_varchar && text::picks_varchar(&mut value, schema) {
-                    true => text::as_varchar(value, schema)?,
-                    false => text::keep_width(value, schema)?,
-                }
+                // Its type must outlast the join that it becomes.
+                let value = Expr::ScalarSubquery(self.subquery(subquery, scope)?);
+                let own = text_types::type_of(&value, schema)?;
+                text_types::marked(value, own, self.keeps_text_types, schema)?
             }
             Expr::Exists(mut test) => {
                 test.subquery = self.subquery(test.subquery, scope)?;
@@ -384,10 +401,16 @@ impl<'a> Typing<'a> {
                 Expr::SetComparison(test)
             }
             Expr::ScalarFunction(mut call)
-                if [&*NAMED_CAST, &UNTYPED, &OF_KIND, &PROVISIONAL].contains(&&call.func)
-                    || !self.keeps_varchar && only_marks_varchar(&call) =>
+                if [&*NAMED_CAST, &UNTYPED, &DIMENSIONS, &PROVISIONAL].contains(&&call.func) =>
             {
                 call.args.swap_remove(0)
+            }
+            Expr::ScalarFunction(mut call) if call.func == *TYPED => {
+                let own = call.args[1].as_literal().and_then(|it| SqlType::parse(&it.to_string()));
+                match self.keeps_text_types && own.is_some_and(|it| it.base.suits(&TEXT)) {
+                    true => Expr::ScalarFunction(call),
+                    false => call.args.swap_remove(0),
+                }
             }
             mut other => {
                 if let Expr::WindowFunction(call) = &mut other
@@ -398,11 +421,10 @@ impl<'a> Typing<'a> {
                 if self.keeps_zeros {
                     zeros::keep_in_choice(&mut other, schema)?;
                 }
-                let is_varchar = self.keeps_varchar && text::picks_varchar(&mut other, schema);
-                let typed = text::with_characters(other, schema, |it| {
+                let (typed, own) = text::with_characters(other, schema, |it| {
                     keys::expr(expr::typed(it, schema)?, schema)
                 })?;
-                if is_varchar { text::as_varchar(typed, schema)? } else { typed }
+                text_types::marked(typed, own, self.keeps_text_types, schema)?
             }
         })
     }

@@ -11,7 +11,6 @@ mod creation;
 mod csv;
 mod databricks;
 mod ddl;
-mod declared;
 mod defaults;
 mod export;
 mod footer;

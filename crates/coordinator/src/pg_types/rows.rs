@@ -13,7 +13,7 @@ use bytes::BufMut;
 use pgwire::api::Type;
 use pgwire::messages::data::MESSAGE_TYPE_BYTE_DATA_ROW;
 use pivotwell_calendar::{Interval, Zone, days_of, micros_of, print};
-use pivotwell_dialect::{Kind, to_error};
+use pivotwell_dialect::{BaseType, SqlType, to_error};
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_runtime::batch::{cast_strictly, change_deeply, is_json};
 use pivotwell_runtime::numerics::{self, is_plain_numeric};
@@ -102,12 +102,12 @@ impl Column {
     }
 
     fn of_field(array: &ArrayRef, field: &Field, format: Format) -> Result<Self> {
-        let writer = match Kind::of(field) {
-            Some(Kind::Bits) => bits(array, format == Format::Binary)?,
-            Some(Kind::ZonedTime) => {
-                zoned_time(array, Kind::offset_of(field), format == Format::Binary)?
+        let writer = match SqlType::of(field).base {
+            BaseType::Bits => bits(array, format == Format::Binary)?,
+            BaseType::ZonedTime => {
+                zoned_time(array, super::types::utc_offset(field), format == Format::Binary)?
             }
-            Some(Kind::Array | Kind::Name | Kind::Byte) | None => writer(array, format)?,
+            _ => writer(array, format)?,
         };
         Ok(Self { nulls: array.logical_nulls(), writer })
     }

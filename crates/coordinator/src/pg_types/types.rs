@@ -4,15 +4,17 @@
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
 use pgwire::api::Type;
 use pgwire::messages::data::{FieldDescription, RowDescription};
-use pivotwell_dialect::{Json, Kind, UUID, is_row};
+use pivotwell_dialect::{BaseType, Json, Modifier, SqlType, UUID, is_row};
 use pivotwell_protocol::Result;
 
-use crate::session::has_open_modifier;
+use crate::session::Parameter;
 use pivotwell_protocol::{Error, SqlState};
 
 /// From 1970-01-01, where Arrow counts from, to 2000-01-01, where PostgreSQL does.
 pub const EPOCH_DAYS: i64 = 10_957;
 pub const MICROS_PER_DAY: i64 = 86_400_000_000;
+
+const UTC_OFFSET: &str = "pivotwell.utc_offset";
 
 /// Each type that we read or write, its array type, and its size if that is fixed.
 const TYPES: [(Type, Type, i16); 21] = [
@@ -146,8 +148,24 @@ pub fn array_element(array: &Type) -> Option<Type> {
     TYPES.iter().find(|(_, candidate, _)| candidate == array).map(|(scalar, ..)| scalar.clone())
 }
 
+/// A NULL of the type that a client has declared a parameter with.
+pub fn declared_parameter(postgres: &Type) -> Parameter {
+    let item = array_element(postgres).unwrap_or(postgres.clone());
+    let text_type = BaseType::called(item.name()).filter(|it| it.is_text());
+    Parameter { text_type, ..Parameter::null(arrow_type(postgres)) }
+}
+
+/// The type that a client is told of a parameter that it has declared none for.
+pub fn inferred_type(parameter: &Parameter) -> Type {
+    match (parameter.data_type.as_ref().map_or(Type::TEXT, postgres_type), parameter.text_type) {
+        (Type::TEXT, Some(BaseType::Char)) => Type::BPCHAR,
+        (Type::TEXT_ARRAY, Some(BaseType::Char)) => Type::BPCHAR_ARRAY,
+        (other, _) => other,
+    }
+}
+
 /// What a parameter of this type is taken for. `None` leaves that to the query.
-pub fn arrow_type(postgres: &Type) -> Option<DataType> {
+fn arrow_type(postgres: &Type) -> Option<DataType> {
     if let Some(element) = array_element(postgres) {
         return Some(DataType::new_list(arrow_type(&element)?, true));
     }
@@ -204,15 +222,28 @@ fn as_read(field: &Field) -> (Type, i32) {
 
 /// A column's type and its modifier.
 fn described(field: &Field) -> (Type, i32) {
-    match (pivotwell_dialect::padded_width(field), Kind::of(field)) {
-        (Some(_), _) if field.data_type().is_nested() => (Type::TEXT_ARRAY, -1),
-        (Some(0), _) => (Type::BPCHAR, -1),
-        (Some(width), _) => (Type::BPCHAR, (width as i32).saturating_add(4)),
-        (_, Some(Kind::Bits)) => (Type::BIT, -1),
-        (_, Some(Kind::ZonedTime)) => (Type::TIMETZ, -1),
-        _ if has_open_modifier(field) => (Type::NUMERIC, -1),
-        _ => (postgres_type(field.data_type()), type_modifier(field.data_type())),
+    let held = field.data_type();
+    match SqlType::marked_on(field).map(|it| (it.base, it.modifier)) {
+        Some((BaseType::Char, _)) if held.is_nested() => (Type::TEXT_ARRAY, -1),
+        Some((BaseType::Char, Modifier::Length(width))) => {
+            (Type::BPCHAR, (width as i32).saturating_add(4))
+        }
+        Some((BaseType::Char, _)) => (Type::BPCHAR, -1),
+        Some((BaseType::Bits, _)) => (Type::BIT, -1),
+        Some((BaseType::ZonedTime, _)) => (Type::TIMETZ, -1),
+        Some((BaseType::Numeric, Modifier::None)) => (postgres_type(held), -1),
+        _ => (postgres_type(held), type_modifier(held)),
     }
+}
+
+/// Notes how many seconds the zone of a `time with time zone` is ahead of UTC.
+pub fn with_utc_offset(mut field: Field, seconds: i64) -> Field {
+    field.metadata_mut().insert(UTC_OFFSET.into(), seconds.to_string());
+    field
+}
+
+pub fn utc_offset(field: &Field) -> i64 {
+    field.metadata().get(UTC_OFFSET).and_then(|it| it.parse().ok()).unwrap_or_default()
 }
 
 pub fn row_description(schema: &Schema, formats: &[Format]) -> RowDescription {

@@ -25,7 +25,7 @@ pub fn parameters_in(batches: &[RecordBatch]) -> Result<Vec<Vec<Parameter>>> {
             }
             let parameter = |column: &ArrayRef| {
                 let value = value(&column.slice(row, 1), &mut room)?;
-                Ok(Parameter { data_type: declared(column.data_type()), value })
+                Ok(Parameter { data_type: declared(column.data_type()), text_type: None, value })
             };
             rows.push(batch.columns().iter().map(parameter).collect::<Result<_>>()?);
         }

@@ -8,7 +8,7 @@ use pivotwell_sql::tables::remote::{RemoteTables, SentQuery};
 use serde::Serialize;
 
 use super::activity::{SessionRow, SignalKind};
-use super::jobs::{Inputs, Job, Report, SentType, Task};
+use super::jobs::{Inputs, Job, Report, Task};
 use super::request::Request;
 use super::script::number_placeholders;
 use super::{Statement, views};
@@ -72,12 +72,11 @@ impl Host {
         let Inputs { statement, parameters, viewer } = Arc::unwrap_or_clone(inputs);
         let assignments = viewer.assignments.clone();
         let request = Request::new(self.clone(), statement, parameters, viewer);
-        let sent_types = |types: Vec<_>| Vec::from_iter(types.into_iter().map(SentType::from));
         let encoded = match task {
-            Task::Describe => encode(
-                request.describe().await.map(|(it, rows)| (sent_types(it), SentSchema(rows))),
-            ),
-            Task::DescribeWrite => encode(request.describe_write().await.map(sent_types)),
+            Task::Describe => {
+                encode(request.describe().await.map(|(it, rows)| (it, SentSchema(rows))))
+            }
+            Task::DescribeWrite => encode(request.describe_write().await),
             Task::LookForColumns => encode(request.look_for_columns().await),
             Task::DescribeView => {
                 encode(request.describe_view().await.map(|(it, reads)| (SentSchema(it), reads)))

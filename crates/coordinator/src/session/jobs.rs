@@ -41,9 +41,9 @@ pub enum Job {
 /// What to do with a statement, and what that yields.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Task {
-    /// `(Vec<SentType>, SentSchema)`: its parameters and its columns.
+    /// `(Vec<Parameter>, SentSchema)`: its parameters and its columns.
     Describe,
-    /// `Vec<SentType>`, of its parameters.
+    /// `Vec<Parameter>`, of its parameters.
     DescribeWrite,
     /// Nothing. Its tables gain the columns of their new files, if its answer would show those.
     LookForColumns,

@@ -7,6 +7,7 @@ mod frames;
 mod inexact;
 mod inference;
 mod modifiers;
+mod texts;
 
 use std::ops::ControlFlow;
 
@@ -15,19 +16,23 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, SelectItem, Vi
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
-use pivotwell_dialect::{Json, MOST_DIMENSIONS, array_items, inner_arrays, item_name};
+use pivotwell_dialect::{
+    BaseType, Json, MOST_DIMENSIONS, SqlType, array_items, inner_arrays, item_name,
+};
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::{Visit, VisitMut, visit_expressions, visit_expressions_mut};
 use serde::{Deserialize, Serialize};
 
 pub use self::inference::infer;
-pub use self::modifiers::{has_open_modifier, mark_open_modifiers};
+pub use self::modifiers::mark_open_modifiers;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Parameter {
     /// `None` leaves the type to the query.
     #[serde(with = "super::jobs::optional_type")]
     pub data_type: Option<DataType>,
+    /// Which type of text it is, or its items are. Without one, a text takes the type of what it meets.
+    pub text_type: Option<BaseType>,
     pub value: Value,
 }
 
@@ -83,7 +88,17 @@ impl Value {
 
 impl Parameter {
     pub fn null(data_type: Option<DataType>) -> Self {
-        Self { data_type, value: Value::Null }
+        Self { data_type, text_type: None, value: Value::Null }
+    }
+
+    /// The same without its value, as a statement is described with it.
+    pub fn as_null(&self) -> Self {
+        Self { text_type: self.text_type, ..Self::null(self.data_type.clone()) }
+    }
+
+    /// What stands in its place.
+    fn literal(&self) -> Result<Expr> {
+        texts::cast_if_needed(literal(&self.value, self.data_type.as_ref())?, self)
     }
 }
 
@@ -118,6 +133,7 @@ impl Binder<'_> {
     /// Binds the operands whose literal depends on what takes them.
     fn bind_operands(&self, expr: &mut Expr) -> Result<()> {
         inexact::bind(expr, self.parameters)?;
+        texts::bind(texts::operands_that_meet(expr), self.parameters)?;
         if let Some(escape) = escape_of(expr) {
             *escape = match parameter(&Expr::value(escape.clone()), self.parameters)? {
                 Some(Parameter { value: Value::Text(text), .. }) => {
@@ -132,11 +148,11 @@ impl Binder<'_> {
                 if !is_other_operator(left) && !is_other_operator(right) =>
             {
                 for operand in [left, right] {
-                    if let Some(Parameter { data_type: Some(own), value }) =
+                    if let Some(bound @ Parameter { data_type: Some(own), .. }) =
                         parameter(operand, self.parameters)?
                         && own.is_string()
                     {
-                        **operand = cast(literal(value, None)?, "TEXT")?;
+                        **operand = cast(bound.literal()?, "TEXT")?;
                     }
                 }
             }
@@ -146,8 +162,8 @@ impl Binder<'_> {
     }
 
     fn bind_whole(&self, expr: &mut Expr) -> Result<()> {
-        if let Some(Parameter { data_type, value }) = parameter(expr, self.parameters)? {
-            *expr = literal(value, data_type.as_ref())?;
+        if let Some(bound) = parameter(expr, self.parameters)? {
+            *expr = bound.literal()?;
         }
         Ok(())
     }
@@ -167,7 +183,13 @@ impl VisitorMut for Binder<'_> {
 
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
         self.names.push(select.projection.iter().map(item_name).collect());
-        ControlFlow::Continue(())
+        let items = texts::items_of(select);
+        texts::bind(items, self.parameters).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        let cells = texts::cells_of(&mut query.body);
+        texts::bind(cells, self.parameters).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
     /// A column's name does not depend on the values.
@@ -255,7 +277,7 @@ fn literal(value: &Value, data_type: Option<&DataType>) -> Result<Expr> {
             if matches!(data_type, Some(DataType::Timestamp(TimeUnit::Nanosecond, _)))
                 && has_nanoseconds(text)
             {
-                name = name.map(|name| name.replace("(6)", "(9)"));
+                name = name.map(|name| name + "(9)");
             }
             Expr::value(ast::Value::SingleQuotedString(text.clone()))
         }
@@ -289,9 +311,18 @@ fn type_of_item<'a>(item: &Value, array: Option<&'a DataType>) -> Option<&'a Dat
     }
 }
 
+fn parse_type(name: &str) -> Result<ast::DataType> {
+    let parsed = Parser::new(&GenericDialect).try_with_sql(name);
+    parsed.and_then(|mut name| name.parse_data_type()).map_err(Error::internal)
+}
+
+/// The [`Parameter::text_type`] of a parameter that is declared with the type of this name.
+pub(super) fn text_type(name: &str) -> Option<BaseType> {
+    SqlType::written(&parse_type(name).ok()?).map(|it| it.base).filter(|it| it.is_text())
+}
+
 fn cast(value: Expr, type_name: &str) -> Result<Expr> {
-    let parsed = Parser::new(&GenericDialect).try_with_sql(type_name);
-    let data_type = parsed.and_then(|mut name| name.parse_data_type()).map_err(Error::internal)?;
+    let data_type = parse_type(type_name)?;
     let kind = ast::CastKind::Cast;
     Ok(Expr::Cast { kind, expr: Box::new(value), data_type, array: false, format: None })
 }
@@ -331,8 +362,8 @@ pub(super) fn sql_type(data_type: &DataType) -> Option<String> {
         Float64 => "DOUBLE",
         Date32 | Date64 => "DATE",
         Time32(_) | Time64(_) => "TIME",
-        Timestamp(_, None) => "TIMESTAMP(6)",
-        Timestamp(_, Some(_)) => "TIMESTAMPTZ(6)",
+        Timestamp(_, None) => "TIMESTAMP",
+        Timestamp(_, Some(_)) => "TIMESTAMPTZ",
         Interval(_) | Duration(_) => "INTERVAL",
         Binary | LargeBinary | BinaryView => "BYTEA",
         other if *other == pivotwell_dialect::UUID => "UUID",

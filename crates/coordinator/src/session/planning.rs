@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentSchema;
@@ -18,9 +18,10 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::Parameter;
 use super::answer::Source;
 use super::history::{Record, abandoned};
-use super::jobs::{Inputs, Job, Report, SentType, SentWrite, Task};
+use super::jobs::{Inputs, Job, Report, SentWrite, Task};
 use super::pg_catalog::Assignment;
 use super::statement::Place;
 use super::transaction::Snapshot;
@@ -99,14 +100,13 @@ pub async fn describe_views(
 
 impl Planning {
     /// The types of its parameters, whose values are NULL, and of its columns.
-    pub async fn describe(self) -> Result<(Vec<DataType>, SchemaRef)> {
-        self.run(Task::Describe, |(types, SentSchema(columns)), _| Ok((received(types), columns)))
-            .await
+    pub async fn describe(self) -> Result<(Vec<Parameter>, SchemaRef)> {
+        self.run(Task::Describe, |(types, SentSchema(columns)), _| Ok((types, columns))).await
     }
 
     /// The types of its parameters.
-    pub async fn describe_write(self) -> Result<Vec<DataType>> {
-        self.run(Task::DescribeWrite, |types, _| Ok(received(types))).await
+    pub async fn describe_write(self) -> Result<Vec<Parameter>> {
+        self.run(Task::DescribeWrite, |types, _| Ok(types)).await
     }
 
     pub async fn look_for_columns(self) -> Result<()> {
@@ -387,8 +387,4 @@ impl Drop for KillOnDrop {
     fn drop(&mut self) {
         self.0.end(abandoned);
     }
-}
-
-fn received(types: Vec<SentType>) -> Vec<DataType> {
-    types.into_iter().map(DataType::from).collect()
 }

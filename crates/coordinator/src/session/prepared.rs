@@ -5,7 +5,7 @@ use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
-use pivotwell_dialect::folded;
+use pivotwell_dialect::{BaseType, folded};
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
@@ -72,15 +72,20 @@ impl Session {
         }
         let texts = prepared.declared.iter().chain([&name]).map(String::len);
         let charge = self.charge_prepared(texts.sum::<usize>() + prepared.query.text.len())?;
-        let mut types = Vec::new();
+        let mut declared = Vec::new();
         if !prepared.declared.is_empty() {
             let nulls = prepared.declared.iter().map(|name| format!("CAST(NULL AS {name})"));
-            let (_, columns) = self.describe_query(&self.row_of(nulls).await?, Vec::new()).await?;
-            types.extend(columns.fields().iter().map(|it| Some(it.data_type().clone())));
+            let (_, columns) = self.describe_bound(&self.row_of(nulls).await?, Vec::new()).await?;
+            declared.extend(columns.fields().iter().zip(&prepared.declared).map(
+                |(field, name)| {
+                    let text_type = parameters::text_type(name);
+                    Parameter { text_type, ..Parameter::null(Some(field.data_type().clone())) }
+                },
+            ));
         }
-        types.resize(types.len().max(prepared.query.parameter_count()), None);
-        let (types, _) = self.describe_query(&prepared.query, types).await?;
-        prepared.parameters = types.into_iter().map(|it| Parameter::null(Some(it))).collect();
+        declared
+            .resize(declared.len().max(prepared.query.parameter_count()), Parameter::null(None));
+        (prepared.parameters, _) = self.describe_bound(&prepared.query, declared).await?;
         self.prepared.insert(name, (prepared, charge));
         Ok("PREPARE")
     }
@@ -131,6 +136,10 @@ impl Session {
                 {
                     format!("CAST(({argument}) AS TEXT)")
                 }
+                // A cast to `text` would take the spaces off a `char(n)`.
+                Some(name) if name == "TEXT" && parameter.text_type == Some(BaseType::Char) => {
+                    format!("CAST(({argument}) AS bpchar)")
+                }
                 Some(name) => format!("CAST(({argument}) AS {name})"),
                 None => format!("({argument})"),
             }
@@ -143,6 +152,7 @@ impl Session {
         let mut values = parameters_in(&[row])?.concat();
         for (value, parameter) in values.iter_mut().zip(&prepared.parameters) {
             value.data_type.clone_from(&parameter.data_type);
+            value.text_type = parameter.text_type;
         }
         Ok(values)
     }

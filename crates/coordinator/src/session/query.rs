@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use pivotwell_protocol::{Error, Result, Totals};
 
 use super::answer::{Source, Verb};
@@ -51,19 +51,11 @@ impl Session {
         Ok(Answer::new(Verb::Select, schema, source, record, self.interrupt.clone()))
     }
 
-    pub(super) async fn describe_query(
-        &self,
-        statement: &Statement,
-        declared: Vec<Option<DataType>>,
-    ) -> Result<(Vec<DataType>, SchemaRef)> {
-        self.describe_bound(statement, declared.into_iter().map(Parameter::null).collect()).await
-    }
-
     pub(super) async fn describe_bound(
         &self,
         statement: &Statement,
         parameters: Vec<Parameter>,
-    ) -> Result<(Vec<DataType>, SchemaRef)> {
+    ) -> Result<(Vec<Parameter>, SchemaRef)> {
         let described = self.interrupt.guard(self.request(statement, parameters).describe()).await;
         if let Err(error) = &described
             && let Some(record) = self.record(statement, &statement.text, false).await?

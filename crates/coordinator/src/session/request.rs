@@ -16,7 +16,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use pivotwell_catalog::Reads;
 use pivotwell_catalog::encoding::{SentBatch, SentSchema};
 use pivotwell_dialect::barrier::{conceal, conceal_for, outline};
-use pivotwell_dialect::{self as dialect, Kind, SealedViews, UsedViews, to_error};
+use pivotwell_dialect::{self as dialect, BaseType, SealedViews, SqlType, UsedViews, to_error};
 use pivotwell_executor::compile::run_locally;
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_sql::lower::{Lowered, lower};
@@ -27,6 +27,7 @@ use super::parameters::{self, Parameter, Purpose};
 use super::pg_catalog::{self, SET_CONFIG, Viewer};
 use super::statement::{Place, Statement, as_statement};
 use super::{access, transaction, views};
+use crate::pg_types::with_utc_offset;
 
 /// How often a statement is planned at most, if each time its files turn out to have more columns.
 const MOST_PLANS: usize = 32;
@@ -81,23 +82,28 @@ impl Request {
     }
 
     /// The types of its parameters, whose values are NULL, and of its columns.
-    pub async fn describe(mut self) -> Result<(Vec<DataType>, SchemaRef)> {
+    pub async fn describe(mut self) -> Result<(Vec<Parameter>, SchemaRef)> {
         self.purpose = Purpose::Describing;
         self.with_new_columns(|it| it.describe_once().boxed()).await
     }
 
-    async fn describe_once(&mut self) -> Result<(Vec<DataType>, SchemaRef)> {
+    async fn describe_once(&mut self) -> Result<(Vec<Parameter>, SchemaRef)> {
         let pinned = self.pin().await?;
         let types = self.settle_parameters()?;
         Ok((types, self.plan(pinned).await?.schema))
     }
 
     /// Gives a type to each parameter that its query has left without one.
-    fn settle_parameters(&mut self) -> Result<Vec<DataType>> {
+    fn settle_parameters(&mut self) -> Result<Vec<Parameter>> {
         for (parameter, inferred) in self.parameters.iter_mut().zip(self.inferred.drain(..)) {
             parameter.data_type = Some(inferred?);
         }
-        Ok(self.parameters.iter().filter_map(|it| it.data_type.clone()).collect())
+        Ok(self
+            .parameters
+            .iter()
+            .filter(|it| it.data_type.is_some())
+            .map(Parameter::as_null)
+            .collect())
     }
 
     /// For a query that is not run now, and so lists no files. Its errors are for describing to find.
@@ -317,11 +323,14 @@ impl Request {
         let plan = dialect::in_time_zone(&state, dialect::optimize(&state, plan)?)?;
         let fields = plan.schema().fields().iter().zip(names);
         let fields = fields.map(|(field, name)| (**field).clone().with_name(name));
-        let fields = fields.zip(written.fields()).map(|(field, written)| match Kind::of(written) {
-            Some(Kind::ZonedTime) => Kind::mark_zoned(field, dialect::offset_now(&state)),
-            Some(Kind::Bits) => Kind::Bits.mark(field),
-            Some(Kind::Array | Kind::Name | Kind::Byte) | None => field,
-        });
+        let fields =
+            fields.zip(written.fields()).map(|(field, written)| match SqlType::of(written) {
+                own @ SqlType { base: BaseType::ZonedTime, .. } => {
+                    with_utc_offset(own.mark(field), dialect::offset_now(&state))
+                }
+                own @ SqlType { base: BaseType::Bits, .. } => own.mark(field),
+                _ => field,
+            });
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         Ok(Planned { state, plan, schema })
     }

@@ -280,7 +280,7 @@ fn lists_its_columns(body: &SetExpr) -> bool {
 impl Session {
     pub(super) async fn create_view(&self, create: CreateView) -> Result<&'static str> {
         self.interrupt.guard(self.request(&create.query, Vec::new()).look_for_columns()).await?;
-        let (_, schema) = self.describe_query(&create.query, Vec::new()).await?;
+        let (_, schema) = self.describe_bound(&create.query, Vec::new()).await?;
         let query = create.held_to(schema.fields().iter().map(|field| field.name()).collect())?;
         let held = self.parse(&query).await.map_err(Error::unlocated)?.pop();
         let held = held.ok_or_else(|| Error::internal("a view has no query"))?;

@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::DataType;
 use datafusion::arrow::datatypes::FieldRef;
 use datafusion::common::{
     Column, ExprSchema, JoinType, Result, ScalarValue, Spans, TableReference, not_impl_err,
 };
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Subquery, lit, when};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Subquery, cast, lit, when};
 use datafusion::sql::sqlparser::ast::{
     self, Ident, JoinConstraint, JoinOperator, TableAlias, TableFactor, TableWithJoins,
 };
@@ -20,11 +19,13 @@ use super::{Binder, distinctly_named};
 use crate::algebra::{columns, extend, join, named, one_row, project};
 use crate::error::raise;
 use crate::functions::{
-    COALESCE, NAMED_CAST, PROVISIONAL, failure, is_fraction, is_number, type_as_written,
+    COALESCE, NAMED_CAST, PROVISIONAL, TO_CHARACTER, TO_NUMERIC, cut_to, failure, is_number,
+    type_as_written, with_type,
 };
 use crate::names::{folded, numbered, type_name, unnumbered};
+use crate::sql_type::{BaseType, SqlType};
 use crate::syntax::{call, list_name, typed_series};
-use crate::typing::{common_type, final_type, modifiers};
+use crate::typing::{common_type, declared_type};
 
 /// Rows, and the names that they bring into scope.
 pub struct Relation {
@@ -153,14 +154,9 @@ impl Binder<'_> {
             if keys.contains(&own) {
                 return Err(raise(Error::duplicate_column(&folded(name))));
             }
-            let equality = Expr::from(own.clone()).eq(other.clone().into());
-            let types =
-                [left.plan.schema().data_type(&own)?, right.plan.schema().data_type(&other)?];
-            let may_round = types.iter().any(|it| it.is_decimal() || it.is_temporal());
             let tables = [&own, &other].map(|it| it.relation.as_ref().map_or("", |it| it.table()));
             let value = merged(kind, [(&left.plan, &own), (&right.plan, &other)], &enclosing)?;
-            let is_one_sides = may_round && matches!(value, Expr::Column(_));
-            equalities.push(if is_one_sides { equality.alias(SHARED_KEYS) } else { equality });
+            equalities.push(Expr::from(own.clone()).eq(other.clone().into()));
             shared.push((folded(name), tables.join(" and "), value));
             keys.extend([own, other]);
         }
@@ -175,6 +171,7 @@ impl Binder<'_> {
                 computed => {
                     let column = Column::new(Some(TableReference::bare(tables)), &name);
                     if let Expr::ScalarFunction(call) = &computed
+                        && call.func == *NAMED_CAST
                         && let [Expr::Column(side)] = &call.args[..]
                     {
                         let (key, columns) = (vec![column.clone()], vec![side.clone()]);
@@ -339,10 +336,6 @@ impl Binder<'_> {
     }
 }
 
-/// Names an equality of `USING` between numbers or times. Though their shared column is one side's own, it has
-/// a declared precision only if both have the same.
-pub const SHARED_KEYS: &str = "__shared_keys";
-
 /// A table's columns, with types that the planner can compute with.
 fn with_provisional_types(table: LogicalPlan) -> Result<LogicalPlan> {
     let schema = table.schema().clone();
@@ -368,43 +361,47 @@ fn joined(left: Relation, kind: JoinType, right: Relation, on: Vec<Expr>) -> Res
     Ok(Relation { plan, scope })
 }
 
-/// The value of a shared column. It is one side's own column if that has the type of both.
+/// The value of a shared column. It is one side's own column if that has the type of both, with its modifier.
 fn merged(
     kind: JoinType,
     sides: [(&LogicalPlan, &Column); 2],
     enclosing: &[Arc<LogicalPlan>],
 ) -> Result<Expr> {
-    let [left, right] = sides.map(|(_, key)| Expr::from(key.clone()));
+    let keys = sides.map(|(_, key)| Expr::from(key.clone()));
     if kind == JoinType::Full {
         let field = sides[0].0.schema().field_from_column(sides[0].1)?;
-        let marks = crate::Kind::of(field).into_iter();
-        return Ok(marks
-            .fold(COALESCE.call(vec![left, right]), |it, own| super::kinds::mark(it, own.name())));
+        return Ok(super::kinds::marked_like(COALESCE.call(keys.into()), field));
     }
     let both = join(sides[0].0.clone(), JoinType::Inner, sides[1].0.clone(), vec![])?;
-    let [first, second] = sides.map(|(_, key)| final_type(&both, key, enclosing));
-    let (first, second) = (first?, second?);
-    let common = common_type(&first, &second).filter(|it| is_number(it) || it.is_temporal());
-    let suffices =
-        |own: &DataType| common.as_ref().is_none_or(|it| type_name(it) == type_name(own));
-    // Typing gives it the type of both, and then only the first branch is left.
-    let widened = |own, other| when(lit(true), own).otherwise(lit(ScalarValue::try_from(other)?));
-    // Where two scales meet, none has been declared. The call tells `CREATE TABLE AS` so.
-    let may_round = [&first, &second].iter().all(|it| is_fraction(it) || it.is_temporal());
-    let has_two_scales = first != second && is_fraction(&first) && is_fraction(&second)
-        || may_round && modifiers(&left, sides[0].0) != modifiers(&right, sides[1].0);
-    let own = |side| if has_two_scales { NAMED_CAST.call(vec![side]) } else { side };
-    // Equal numbers can differ in their zeros. PostgreSQL shows the right one only if that alone needs
-    // no conversion, and it counts the loss of a declared scale as one.
-    let has_zeros = kind == JoinType::Inner && is_fraction(&second) && suffices(&second);
-    let [left_has_scale, right_has_scale] = [(&left, sides[0].0), (&right, sides[1].0)]
-        .map(|(key, rows)| has_zeros && !modifiers(key, rows).is_empty());
-    match kind {
-        _ if left_has_scale && !right_has_scale => Ok(own(right)),
-        _ if right_has_scale && !suffices(&first) => widened(left, &second),
-        JoinType::Inner | JoinType::Left if suffices(&first) => Ok(own(left)),
-        JoinType::Inner | JoinType::Right if suffices(&second) => Ok(own(right)),
-        JoinType::Right => widened(right, &first),
-        _ => widened(left, &second),
-    }
+    let [left, right] = sides.map(|(_, key)| declared_type(&both, key, enclosing));
+    let ((left, left_type), (right, right_type)) = (left?, right?);
+    let (held, types) = ([left.data_type(), right.data_type()], [left_type, right_type]);
+    let common = SqlType::common(types);
+    let widest = common_type(held[0], held[1]).filter(|it| is_number(it) || it.is_temporal());
+    let has_base = |at: usize| match &widest {
+        Some(widest) => type_name(widest) == type_name(held[at]),
+        None => {
+            !common.base.is_text() || !types[at].base.is_text() || types[at].base == common.base
+        }
+    };
+    let is_own = |at: usize| has_base(at) && types[at].modifier == common.modifier;
+    // Equal values can differ in their zeros or their spaces. An inner join shows the right one only if
+    // that alone needs no conversion, and the loss of a modifier counts as one.
+    let at =
+        usize::from(kind == JoinType::Right || kind == JoinType::Inner && !is_own(0) && is_own(1));
+    let key = keys[at].clone();
+    Ok(match common.base {
+        _ if is_own(at) => key,
+        _ if has_base(at) => NAMED_CAST.call(vec![key]),
+        BaseType::Char => TO_CHARACTER.call(vec![key, lit(0_i64)]),
+        base if base.is_text() => {
+            let text = cut_to(base, cast(key, held[at].clone()), held[at].is_nested());
+            with_type(text, common)
+        }
+        _ if held[at].is_integer() && types[1 - at].base == BaseType::Numeric => {
+            TO_NUMERIC.call(vec![key])
+        }
+        // Typing gives it the type of both, and then only the first branch is left.
+        _ => when(lit(true), key).otherwise(lit(ScalarValue::try_from(held[1 - at])?))?,
+    })
 }

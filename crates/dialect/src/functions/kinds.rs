@@ -1,4 +1,5 @@
-//! The types of PostgreSQL that share an Arrow type with another. A mark on the field tells them apart.
+//! The functions of the types that share an Arrow type with another: `name`, `"char"`, bit strings, and arrays of
+//! several dimensions.
 
 use std::sync::{Arc, LazyLock};
 
@@ -14,13 +15,14 @@ use super::arguments::{BYTES, INTEGER, TEXT, strictly};
 use super::arrays::{as_list, extents, flattened, item_type};
 use super::text::text_list;
 use super::{Function, as_given, converted, define, evaluate, failure, print};
-use crate::local_time::innermost;
+use crate::sql_type::{BaseType, SqlType};
 
-const KIND: &str = "pivotwell.kind";
-const OFFSET: &str = "pivotwell.utc_offset";
+/// In the metadata of one array of several dimensions. Without it, a list of lists is what files have.
+const HAS_DIMENSIONS: &str = "pivotwell.dimensions";
 
-pub const ALL: [&Function; 9] = [
-    &OF_KIND,
+pub const ALL: [&Function; 10] = [
+    &TYPED,
+    &DIMENSIONS,
     &ITEMS,
     &ARRAY_ORDER,
     &BITS_TEXT,
@@ -33,88 +35,59 @@ pub const ALL: [&Function; 9] = [
 
 const LONGEST_NAME: usize = 63;
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Kind {
-    /// One array of several dimensions. Without the mark it is a list of lists, as files have them.
-    Array,
-    /// A bit string of whole bytes, held as a `bytea`.
-    Bits,
-    /// `current_time`: a `time` in the session's zone.
-    ZonedTime,
-    /// `name`: a text of at most 63 bytes. On an array, this mark and the next are of its items.
-    Name,
-    /// `"char"`: one byte, held as the text that it is printed as.
-    Byte,
+pub fn is_list_of_lists(data_type: &DataType) -> bool {
+    item_type(data_type).and_then(item_type).is_some()
 }
 
-impl Kind {
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Array => "array",
-            Self::Bits => "bit",
-            Self::ZonedTime => "timetz",
-            Self::Name => "name",
-            Self::Byte => "char",
-        }
-    }
+pub fn has_dimensions(field: &Field) -> bool {
+    // No file has lists of lists of names, so these are an array.
+    let is_of_names = || cast_of_text(SqlType::of(field).base).is_some();
+    is_list_of_lists(field.data_type())
+        && (field.metadata().contains_key(HAS_DIMENSIONS) || is_of_names())
+}
 
-    pub(crate) fn called(name: &str) -> Option<Self> {
-        [Self::Array, Self::Bits, Self::ZonedTime, Self::Name, Self::Byte]
-            .into_iter()
-            .find(|it| it.name() == name)
-    }
+pub fn with_dimensions(mut field: Field) -> Field {
+    field.metadata_mut().insert(HAS_DIMENSIONS.into(), String::new());
+    field
+}
 
-    /// Whether a value of this type can be of the kind.
-    pub(crate) fn suits(self, data_type: &DataType) -> bool {
-        match self {
-            Self::Array => item_type(data_type).and_then(item_type).is_some(),
-            Self::Bits => super::is_bytea(data_type),
-            Self::ZonedTime => matches!(data_type, DataType::Time32(_) | DataType::Time64(_)),
-            Self::Name | Self::Byte => innermost(data_type).is_string(),
-        }
-    }
-
-    /// The function that makes a value of this kind from a text, if it is held as one.
-    pub fn cast(self) -> Option<&'static Arc<ScalarUDF>> {
-        match self {
-            Self::Name => Some(&TO_NAME),
-            Self::Byte => Some(&TO_BYTE),
-            Self::Array | Self::Bits | Self::ZonedTime => None,
-        }
-    }
-
-    /// Makes a text one of this kind, or each item of an array.
-    pub fn convert(self, value: Expr, is_array: bool) -> Expr {
-        match self.cast() {
-            Some(_) if is_array => ITEMS_OF_KIND.call(vec![value, lit(self.name())]),
-            Some(cast) => cast.call(vec![value]),
-            None => value,
-        }
-    }
-
-    pub fn of(field: &Field) -> Option<Self> {
-        Self::called(field.metadata().get(KIND)?).filter(|it| it.suits(field.data_type()))
-    }
-
-    pub fn mark(self, mut field: Field) -> Field {
-        field.metadata_mut().insert(KIND.into(), self.name().into());
-        field
-    }
-
-    /// For a client, which is also told how many seconds the zone is ahead of UTC.
-    pub fn mark_zoned(mut field: Field, offset: i64) -> Field {
-        field.metadata_mut().insert(OFFSET.into(), offset.to_string());
-        Self::ZonedTime.mark(field)
-    }
-
-    pub fn offset_of(field: &Field) -> i64 {
-        field.metadata().get(OFFSET).and_then(|it| it.parse().ok()).unwrap_or_default()
+/// The function that makes a `name` or a `"char"` of a text.
+pub fn cast_of_text(to: BaseType) -> Option<&'static Arc<ScalarUDF>> {
+    match to {
+        BaseType::Name => Some(&TO_NAME),
+        BaseType::Byte => Some(&TO_BYTE),
+        _ => None,
     }
 }
 
-/// `__of_kind(value, name)` is `value`, with a marked field. It is in no finished plan.
-pub static OF_KIND: Function = LazyLock::new(|| {
-    define("__of_kind", as_given, |types| Ok(types[0].clone()), |args, _| Ok(args[0].clone()))
+/// Cuts a text to a `name` or a `"char"`, or each item of an array. To any other type it stays as it is.
+pub fn cut_to(to: BaseType, value: Expr, is_array: bool) -> Expr {
+    match cast_of_text(to) {
+        Some(_) if is_array => ITEMS_OF_KIND.call(vec![value, lit(to.name())]),
+        Some(cast) => cast.call(vec![value]),
+        None => value,
+    }
+}
+
+/// `__typed(value, 'varchar')` is `value`, whose field has that [`SqlType`]. It is in no finished plan.
+pub static TYPED: Function = LazyLock::new(|| {
+    define("__typed", as_given, |types| Ok(types[0].clone()), |args, _| Ok(args[0].clone()))
+});
+
+pub fn with_type(value: Expr, declared: SqlType) -> Expr {
+    TYPED.call(vec![value, lit(declared.to_string())])
+}
+
+/// What [`with_type`] was given.
+pub fn as_typed(call: &Expr) -> Option<(&Expr, SqlType)> {
+    let Expr::ScalarFunction(call) = call else { return None };
+    let ([value, name], true) = (&call.args[..], call.func == *TYPED) else { return None };
+    Some((value, SqlType::parse(name.as_literal()?.try_as_str()??)?))
+}
+
+/// `__dimensions(lists)` is `lists`, as one array of several dimensions. It is in no typed plan.
+pub static DIMENSIONS: Function = LazyLock::new(|| {
+    define("__dimensions", as_given, |types| Ok(types[0].clone()), |args, _| Ok(args[0].clone()))
 });
 
 /// The type of the lists that lie deepest in this one.
@@ -246,8 +219,8 @@ pub static ITEMS_OF_KIND: Function = LazyLock::new(|| {
         Ok(inner.fold(text_list(), |list, _| DataType::new_list(list, true)))
     };
     define("__items_of_kind", accepts, returns, |args, to| {
-        let kind = args[1].as_string_view().iter().next().flatten().and_then(Kind::called);
-        let cast = kind.and_then(Kind::cast).unwrap_or(&TO_NAME);
+        let base = args[1].as_string_view().iter().next().flatten().and_then(BaseType::called);
+        let cast = base.and_then(cast_of_text).unwrap_or(&TO_NAME);
         match item_type(args[0].data_type()) {
             Some(_) => cast_items(&args[0], cast, to),
             None => cast_items(&converted(&args[0], to)?, cast, to),

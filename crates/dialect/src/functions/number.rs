@@ -19,9 +19,9 @@ use datafusion::common::ScalarValue;
 use num_bigint::{BigInt, Sign};
 
 pub use self::column::{
-    Numbers, PROVISIONAL_NUMERIC, STATED_SCALE, holds_plain_numeric, is_fraction, is_number,
-    is_plain_numeric, numeric_keys, numeric_texts, plain_numeric, plain_numerics, provisional_type,
-    type_as_written, with_replaced,
+    Numbers, PROVISIONAL_NUMERIC, holds_plain_numeric, is_fraction, is_number, is_plain_numeric,
+    numeric_keys, numeric_texts, plain_numeric, plain_numerics, provisional_type, type_as_written,
+    with_replaced,
 };
 pub use self::extended::Extended;
 pub use self::powers::{exp, ln, log, power, sqrt};

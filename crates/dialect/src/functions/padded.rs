@@ -13,15 +13,12 @@ use datafusion::arrow::array::{ArrayRef, AsArray, ListArray, StringViewArray};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, Field, Int64Type};
 use datafusion::common::Result;
-use datafusion::logical_expr::expr::ScalarFunction;
 
 use super::arguments::{INTEGER, TEXT};
 use super::arrays::{as_list, item_type};
 use super::{Function, as_given, define};
 use crate::local_time::innermost;
-
-const WIDTH: &str = "pivotwell.padded_width";
-const VARYING: &str = "pivotwell.varying";
+use crate::sql_type::SqlType;
 
 /// The type of a `char(n)` in a row. Typing gives it to no other text there.
 pub const IN_ROW: DataType = DataType::LargeUtf8;
@@ -75,11 +72,10 @@ fn map_texts(values: &ArrayRef, change: &dyn Fn(&str) -> Cow<'_, str>) -> Result
     Ok(cast(&texts, values.data_type())?)
 }
 
-/// `__varying(text, n)` is the cast to `varchar(n)`, and with 0 that to `varchar`. With less it only says
-/// that the text is one. Neither of these is in a finished plan.
+/// `__varying(text, n)` is the cast to `varchar(n)`, also of each item of an array.
 pub static TO_VARYING: Function = LazyLock::new(|| {
     define("__varying", texts_and_width, same_texts, |args, _| {
-        each_text(args, |text, most| if most < 1 { text } else { first(text, most) }.into())
+        each_text(args, |text, most| first(text, most).into())
     })
 });
 
@@ -97,32 +93,6 @@ fn first(text: &str, characters: i64) -> &str {
     text.char_indices().nth(characters as usize).map_or(text, |(at, _)| &text[..at])
 }
 
-pub fn padded(field: Field, width: u32) -> Field {
-    field.with_metadata([(WIDTH.to_owned(), width.to_string())].into())
-}
-
 pub fn padded_width(field: &Field) -> Option<u32> {
-    field.metadata().get(WIDTH)?.parse().ok()
-}
-
-/// A `varchar`. It differs from `text` only beside a `char(n)`, where its last spaces do not count.
-/// The mark has its length, or 0 for none, if that is known.
-pub fn varying(field: Field, length: Option<u32>) -> Field {
-    field.with_metadata(
-        [(VARYING.to_owned(), length.map(|it| it.to_string()).unwrap_or_default())].into(),
-    )
-}
-
-pub fn varying_length(field: &Field) -> Option<u32> {
-    field.metadata().get(VARYING)?.parse().ok()
-}
-
-/// Whether it is a call of [`TO_VARYING`] that changes no value.
-pub fn only_marks_varchar(call: &ScalarFunction) -> bool {
-    let length = call.args.last().and_then(|it| it.as_literal()?.to_string().parse::<i64>().ok());
-    call.func == *TO_VARYING && length.is_some_and(|it| it < 1)
-}
-
-pub fn is_varying(field: &Field) -> bool {
-    field.metadata().contains_key(VARYING)
+    SqlType::marked_on(field)?.padded_width()
 }

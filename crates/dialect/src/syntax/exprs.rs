@@ -4,10 +4,10 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::parser::CreateExternalTable;
 use datafusion::sql::sqlparser::ast::{
-    AccessExpr, ArrayElemTypeDef, BinaryOperator, CastKind, CharacterLength, DataType,
-    ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
-    FunctionArgumentList, FunctionArguments, Ident, IntervalFields, ObjectName, TimezoneInfo,
-    TypedString, UnaryOperator, Value,
+    AccessExpr, ArrayElemTypeDef, BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr,
+    Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArgumentList,
+    FunctionArguments, Ident, IntervalFields, ObjectName, TimezoneInfo, TypedString, UnaryOperator,
+    Value,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::{visit_expressions, visit_expressions_mut};
@@ -16,11 +16,12 @@ use super::hooks::{is_decimal, precision_and_scale};
 use super::macros::quoted;
 use super::rows::{self, compare_rows, in_subquery, is_written_out, membership, row_in_list};
 use crate::functions::{
-    FIT_DIGITS, INTERPOLATE, ITEMS_OF_KIND, Kind, LISTS, NAMED_CAST, Number, OF_KIND,
-    PERCENTILE_RANK, PROVISIONAL, SORT_LIST, TO_CHARACTER, TO_NUMERIC, TO_VARYING, UNTYPED,
+    FIT_DIGITS, INTERPOLATE, ITEMS_OF_KIND, LISTS, NAMED_CAST, Number, PERCENTILE_RANK,
+    PROVISIONAL, SORT_LIST, TO_CHARACTER, TO_NUMERIC, TO_VARYING, TYPED, UNTYPED, cast_of_text,
 };
 use crate::names::folded;
 use crate::parse::take;
+use crate::sql_type::{BaseType, SqlType};
 
 /// PostgreSQL's name, and DataFusion's for the same function.
 const SYNONYMS: &[(&str, &str)] = &[
@@ -103,6 +104,7 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
                 | DataType::Decimal(_)
                 | DataType::Dec(_)
                 | DataType::Time(Some(_), _)
+                | DataType::Timestamp(Some(6), _)
                 | DataType::Char(Some(_))
                 | DataType::Character(Some(_))
                 | DataType::Varchar(_)
@@ -147,7 +149,7 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
             if digits.len() % 2 == 1 {
                 return Err(Error::unsupported("a bit string that is not of whole bytes"));
             }
-            of_kind(Expr::Value(bits.clone()), Kind::Bits)
+            typed_as(Expr::Value(bits.clone()), BaseType::Bits.into())
         }
         Expr::Value(constant) => long_number(&constant.value).unwrap_or(Expr::Value(constant)),
         other => other,
@@ -155,8 +157,21 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
     Ok(())
 }
 
-pub fn of_kind(value: Expr, kind: Kind) -> Expr {
-    call(OF_KIND.name(), vec![value, Expr::value(Value::SingleQuotedString(kind.name().into()))])
+/// Says which type a value has, and changes nothing of it.
+pub fn typed_as(value: Expr, declared: SqlType) -> Expr {
+    call(TYPED.name(), vec![value, Expr::value(Value::SingleQuotedString(declared.to_string()))])
+}
+
+/// The value of a parameter of `text` or `varchar` is a quoted constant in [`typed_as`].
+fn is_quoted(operand: &Expr) -> bool {
+    match operand {
+        Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
+            if let [FunctionArg::Unnamed(FunctionArgExpr::Expr(value)), _] = &list.args[..] =>
+        {
+            quoted(value).is_some() && name.to_string() == TYPED.name()
+        }
+        other => quoted(other).is_some(),
+    }
 }
 
 fn is_list(item: &Expr) -> bool {
@@ -199,8 +214,9 @@ fn leave_untyped(expr: &mut Expr) {
 fn hide_quoted(operands: Vec<&mut Expr>) {
     let is_truth =
         |it: &Expr| matches!(it, Expr::Value(it) if matches!(it.value, Value::Boolean(_)));
-    if operands.iter().any(|operand| !matches!(operand, Expr::Value(_)) || is_truth(operand)) {
-        for constant in operands.into_iter().filter(|operand| quoted(operand).is_some()) {
+    let is_constant = |it: &Expr| matches!(it, Expr::Value(_)) || is_quoted(it);
+    if operands.iter().any(|operand| !is_constant(operand) || is_truth(operand)) {
+        for constant in operands.into_iter().filter(|operand| is_quoted(operand)) {
             *constant = call(UNTYPED.name(), vec![take(constant)]);
         }
     }
@@ -268,6 +284,7 @@ pub fn cast(value: Expr, data_type: DataType) -> Expr {
 fn convert(value: Expr, data_type: DataType) -> Expr {
     let is_placeholder =
         matches!(&value, Expr::Value(constant) if matches!(constant.value, Value::Placeholder(_)));
+    let declared = SqlType::written(&data_type);
     match data_type {
         DataType::Numeric(ExactNumberInfo::None)
         | DataType::Decimal(ExactNumberInfo::None)
@@ -294,59 +311,55 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
             let places = Expr::value(Value::Number(scale.to_string(), false));
             let rounded = call("round", vec![call(TO_NUMERIC.name(), vec![value]), places]);
             let digits = digits.saturating_add(scale.unsigned_abs());
-            convert(rounded, DataType::Numeric(ExactNumberInfo::PrecisionAndScale(digits, 0)))
+            let held = DataType::Numeric(ExactNumberInfo::PrecisionAndScale(digits, 0));
+            declared.into_iter().fold(convert(rounded, held), typed_as)
         }
-        DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
-        | DataType::CharVarying(Some(CharacterLength::IntegerLength { length, .. }))
-        | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })) => {
-            cut_short(TO_VARYING.name(), value, length)
-        }
-        DataType::Varchar(None)
-        | DataType::CharVarying(None)
-        | DataType::CharacterVarying(None) => cut_short(TO_VARYING.name(), value, 0),
-        DataType::Array(ArrayElemTypeDef::SquareBracket(ref item, _))
-            if matches!(
-                **item,
-                DataType::Varchar(None)
-                    | DataType::CharVarying(None)
-                    | DataType::CharacterVarying(None)
-            ) =>
-        {
-            call(
-                TO_VARYING.name(),
-                vec![cast(value, data_type), Expr::value(Value::Number("0".into(), false))],
-            )
-        }
-        DataType::Char(length) | DataType::Character(length) => match length {
-            Some(CharacterLength::IntegerLength { length, .. }) => {
-                cut_short(TO_CHARACTER.name(), value, length)
+        _ if let Some(varchar @ SqlType { base: BaseType::Varchar, .. }) = declared => {
+            let is_array = matches!(data_type, DataType::Array(_));
+            let text = cast(value, if is_array { data_type } else { DataType::Text });
+            match varchar.length() {
+                Some(most) => call(TO_VARYING.name(), vec![text, number(most.into())]),
+                None => typed_as(text, varchar),
             }
-            _ => cut_short(TO_CHARACTER.name(), value, 1),
-        },
+        }
+        // Its Arrow type is that of a timestamp without a precision.
+        _ if let Some(time @ SqlType { base: BaseType::Timestamp | BaseType::Timestamptz, .. }) =
+            declared
+            && time.length() == Some(6) =>
+        {
+            typed_as(cast(value, data_type), time)
+        }
+        DataType::Char(_) | DataType::Character(_) => {
+            let width = declared.and_then(SqlType::padded_width).unwrap_or(1);
+            call(TO_CHARACTER.name(), vec![cast(value, DataType::Text), number(width.into())])
+        }
         DataType::Time(Some(decimals), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
             super::time::rounded(value, DataType::Time(None, TimezoneInfo::None), decimals)
         }
         DataType::Interval { fields: None | Some(IntervalFields::Second), precision: Some(it) } => {
             super::time::rounded(value, DataType::Interval { fields: None, precision: None }, it)
         }
-        DataType::Custom(name, length)
-            if length.is_empty() && name.to_string().eq_ignore_ascii_case("bpchar") =>
+        DataType::Custom(_, ref length)
+            if length.is_empty() && declared == Some(BaseType::Char.into()) =>
         {
-            call(TO_CHARACTER.name(), vec![value, Expr::value(Value::Number("0".into(), false))])
+            call(TO_CHARACTER.name(), vec![value, number(0)])
         }
-        ref named if let Some((kind, function)) = text_kind(named) => {
+        DataType::Custom(..)
+            if let Some(own) = declared
+                && let Some(cut) = cast_of_text(own.base) =>
+        {
             let value = if is_placeholder { cast(value, DataType::Text) } else { value };
-            of_kind(call(function, vec![value]), kind)
+            typed_as(call(cut.name(), vec![value]), own)
         }
         DataType::Array(ArrayElemTypeDef::SquareBracket(ref item, _))
-            if let Some(kind) = kind_of_items(item) =>
+            if let Some(own) = declared.filter(|it| cast_of_text(it.base).is_some()) =>
         {
             // A text has as many dimensions as its type says.
             let is_read = matches!(value, Expr::Value(_))
                 || matches!(**item, DataType::Array(_)) && !matches!(value, Expr::Array(_));
             let value = if is_read { cast(value, data_type.clone()) } else { value };
-            let name = Expr::value(Value::SingleQuotedString(kind.name().into()));
-            of_kind(cast(call(ITEMS_OF_KIND.name(), vec![value, name]), data_type), kind)
+            let name = Expr::value(Value::SingleQuotedString(own.base.name().into()));
+            typed_as(cast(call(ITEMS_OF_KIND.name(), vec![value, name]), data_type), own)
         }
         long if has_over_38_digits(&long) => call(PROVISIONAL.name(), vec![cast(value, long)]),
         other => cast(value, other),
@@ -415,24 +428,8 @@ fn of_plain_numerics(written: &DataType) -> Option<DataType> {
     }
 }
 
-/// The types of PostgreSQL's catalog that are held as `text`, and the name of the cast to each.
-fn text_kind(data_type: &DataType) -> Option<(Kind, &'static str)> {
-    let DataType::Custom(name, _) = data_type else { return None };
-    let kind = Kind::called(&folded(name.0.last()?.as_ident()?))?;
-    Some((kind, kind.cast()?.name()))
-}
-
-/// Of such a type, or of an array of it.
-fn kind_of_items(written: &DataType) -> Option<Kind> {
-    match written {
-        DataType::Array(ArrayElemTypeDef::SquareBracket(item, _)) => kind_of_items(item),
-        other => text_kind(other).map(|(kind, _)| kind),
-    }
-}
-
-fn cut_short(function: &str, value: Expr, length: u64) -> Expr {
-    let length = Expr::value(Value::Number(length.to_string(), false));
-    call(function, vec![cast(value, DataType::Text), length])
+fn number(whole: u64) -> Expr {
+    Expr::value(Value::Number(whole.to_string(), false))
 }
 
 /// The planner reads no constant of more than 76 digits, and gives those of more than 38 another type.

@@ -18,7 +18,7 @@ use super::arrays;
 use crate::functions::time::{self, INTERVAL};
 use crate::functions::{
     Json, MOST_DIGITS, MULTIPLY, PROVISIONAL, PROVISIONAL_NUMERIC, TO_NUMERIC, UNTYPED, UUID,
-    plain_numeric, written_cast,
+    as_typed, plain_numeric, written_cast,
 };
 use crate::names::folded;
 use crate::typing::is_quoted;
@@ -223,6 +223,12 @@ fn time_operator(pair: &RawBinaryExpr, schema: &DFSchema) -> Option<Arc<ScalarUD
     time::operator(op, &[pair.left.get_type(schema).ok()?, pair.right.get_type(schema).ok()?])
 }
 
+/// Also the value of a parameter of `text` or `varchar`.
+fn is_text_constant(operand: &Expr) -> bool {
+    let bare = as_typed(operand).map_or(operand, |(value, _)| value);
+    bare.as_literal().is_some_and(|constant| constant.data_type().is_string())
+}
+
 /// The planner refuses to compare a quoted constant with a boolean, a length of time and more.
 fn read_as(operand: Expr, other: &Expr, schema: &DFSchema) -> Expr {
     if matches!(&operand, Expr::Cast(it) if matches!(it.field.data_type(), DataType::List(_)))
@@ -230,7 +236,7 @@ fn read_as(operand: Expr, other: &Expr, schema: &DFSchema) -> Expr {
     {
         return arrays::without_dimensions(operand, &other);
     }
-    if !operand.as_literal().is_some_and(|constant| constant.data_type().is_string()) {
+    if !is_text_constant(&operand) {
         return operand;
     }
     match other.get_type(schema) {
@@ -243,8 +249,8 @@ fn read_as(operand: Expr, other: &Expr, schema: &DFSchema) -> Expr {
 
 /// The planner refuses arithmetic on a quoted constant.
 fn untyped_beside_number(operand: Expr, other: &Expr, schema: &DFSchema) -> Expr {
-    let is_quoted = operand.as_literal().is_some_and(|constant| constant.data_type().is_string());
-    match is_quoted && other.get_type(schema).is_ok_and(|other| other.is_numeric()) {
+    match is_text_constant(&operand) && other.get_type(schema).is_ok_and(|other| other.is_numeric())
+    {
         true => UNTYPED.call(vec![operand]),
         false => operand,
     }

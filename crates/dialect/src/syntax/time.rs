@@ -8,10 +8,10 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::exprs::{call, cast};
 use super::macros::fill;
-use crate::functions::Kind;
 use crate::functions::time::{PERIOD_END, round_micros};
 use crate::names::folded;
 use crate::parse::take;
+use crate::sql_type::BaseType;
 
 fn text(text: String) -> Expr {
     Expr::value(Value::SingleQuotedString(text))
@@ -93,7 +93,11 @@ pub fn function(name: &str, args: &mut [&mut Expr]) -> Option<Expr> {
         ("current_time" | "localtime", digits @ ([] | [Expr::Value(_)])) => {
             let digits = digits.first().map(|it| it.to_string().parse()).transpose().ok()?;
             let time = now(DataType::Time(digits, TimezoneInfo::None));
-            if name == "localtime" { time } else { super::exprs::of_kind(time, Kind::ZonedTime) }
+            if name == "localtime" {
+                time
+            } else {
+                super::typed_as(time, BaseType::ZonedTime.into())
+            }
         }
         ("localtimestamp", []) => now(DataType::Timestamp(None, TimezoneInfo::None)),
         ("current_timestamp" | "localtimestamp", [Expr::Value(digits)]) => {

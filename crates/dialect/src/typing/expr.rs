@@ -43,9 +43,10 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             let is_printed = if from.is_string() { to.is_binary() } else { to.is_string() };
             let value = match *node.expr {
                 value if is_printed => text::with_padding(value, schema)?,
-                value if text::holds_text(&from) => text::without_padding(value, schema)?,
+                value if text::holds_text(&from) => text::before_cast(value, to, schema)?,
                 value => value,
             };
+            let from = if from.is_string() { value.get_type(schema)? } else { from };
             return written_cast(value, &from, to);
         }
         Expr::ScalarFunction(mut call) if call.func == *MULTIPLY && call.args.len() == 2 => {
@@ -318,6 +319,7 @@ pub fn compare(
     if types.iter().all(text::holds_text) {
         left = text::compared(left, left_schema, &right, right_schema)?;
         right = text::compared(right, right_schema, &left, left_schema)?;
+        types = [left.get_type(left_schema)?, right.get_type(right_schema)?];
     }
     if types[0] != types[1] || types[0].is_integer() {
         meet(vec![&mut left, &mut right], &types, Meeting::Operator(&op.to_string()))?;
@@ -348,17 +350,14 @@ pub fn is_comparison(op: Operator) -> bool {
     matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
 }
 
-pub fn binary(mut left: Expr, op: Operator, mut right: Expr, schema: &DFSchema) -> Result<Expr> {
+pub fn binary(left: Expr, op: Operator, right: Expr, schema: &DFSchema) -> Result<Expr> {
     let (left, right) = match op {
         _ if op.is_logic_operator() => (boolean(left, schema)?, boolean(right, schema)?),
         _ if op.is_numerical_operators() => return arithmetic(left, op, right, schema),
         // It takes any type, and a row of NULLs is a value to it.
         Operator::IsDistinctFrom if text::is_null(&right) => return Ok(left.is_not_null()),
         Operator::IsNotDistinctFrom if text::is_null(&right) => return Ok(left.is_null()),
-        _ if is_comparison(op) => {
-            text::unpad_constants(&mut [&mut left, &mut right], schema);
-            compare(left, schema, op, right, schema)?
-        }
+        _ if is_comparison(op) => compare(left, schema, op, right, schema)?,
         Operator::BitwiseAnd
         | Operator::BitwiseOr
         | Operator::BitwiseXor

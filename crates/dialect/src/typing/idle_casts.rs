@@ -3,33 +3,20 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, Field, TimeUnit};
+use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, Result};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
-use itertools::Itertools;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use pivotwell_visit::TreeNode;
 
-use super::final_field;
+use super::declared_type;
 use crate::algebra::{contains, named, project};
 use crate::functions::{
-    BYTES, FIT_DIGITS, ITEMS_OF_KIND, Kind, NAMED_CAST, OF_KIND, PROVISIONAL, PROVISIONAL_NUMERIC,
-    TEXT, TO_CHARACTER, TO_NUMERIC, TO_VARYING, is_bytea, is_fraction, is_varying, item_type,
-    padded_width, plain_numeric, varying_length,
+    BYTES, DIMENSIONS, FIT_DIGITS, ITEMS_OF_KIND, NAMED_CAST, PROVISIONAL, TEXT, TO_CHARACTER,
+    TO_NUMERIC, TO_VARYING, TYPED, as_typed, is_bytea, is_fraction, item_type, plain_numeric,
 };
-use crate::local_time::innermost;
-
-/// The numbers in brackets after the name of a type. Only a table or a cast states any.
-type Modifiers = Vec<i64>;
-
-/// What PostgreSQL tells types apart by, apart from their modifiers.
-#[derive(PartialEq)]
-struct BaseType {
-    held_as: DataType,
-    is_varying: bool,
-    is_padded: bool,
-    kind: Option<Kind>,
-}
+use crate::session::UTC;
+use crate::sql_type::{Modifier, SqlType};
 
 /// `value` reads the last of the `rows`.
 pub fn without_idle_casts(value: Expr, rows: &[Arc<LogicalPlan>]) -> Result<Expr> {
@@ -54,15 +41,21 @@ fn operand_of(cast: &Expr) -> Option<&Expr> {
     let first = call.args.first()?;
     match first {
         Expr::ScalarFunction(cut)
-            if call.func == *OF_KIND && matches!(cut.name(), "__name" | "__byte") =>
+            if call.func == *TYPED && matches!(cut.name(), "__name" | "__byte") =>
         {
             cut.args.first()
         }
-        _ if call.func == *OF_KIND
+        _ if call.func == *TYPED
             && let Some(Expr::ScalarFunction(cut)) = operand_of(first)
             && cut.func == *ITEMS_OF_KIND =>
         {
             cut.args.first()
+        }
+        _ if let Some((held, SqlType { modifier: Modifier::Digits { scale: ..0, .. }, .. })) =
+            as_typed(cast)
+            && let Some(Expr::ScalarFunction(rounded)) = operand_of(held) =>
+        {
+            operand_of(rounded.args.first()?)
         }
         _ if call.func == *TO_NUMERIC => Some(first),
         _ if call.func == *TO_CHARACTER && number(call.args.last()?)? == 0 => Some(first),
@@ -81,26 +74,19 @@ fn is_idle(
     let is_later = |it: &Expr| {
         matches!(it, Expr::AggregateFunction(_) | Expr::WindowFunction(_) | Expr::Unnest(_))
     };
-    let stated = modifiers(cast, rows);
-    if contains(operand, is_later) || stated != modifiers(operand, rows) {
+    if contains(operand, is_later) {
         return false;
     }
-    let base_type = |value: &Expr| {
+    let type_of = |value: &Expr| {
         let name = Column::from_name("operand");
         let select = project(rows.clone(), vec![named(value.clone(), &name)]).ok()?;
-        let field = final_field(&select, &name, enclosing).ok()?;
-        Some(BaseType {
-            held_as: in_one_layout(field.data_type(), stated.is_empty()),
-            is_varying: is_varying(&field),
-            is_padded: padded_width(&field).is_some(),
-            kind: Kind::of(&value.to_field(rows.schema()).ok()?.1),
-        })
+        let (field, declared) = declared_type(&select, &name, enclosing).ok()?;
+        Some((in_one_layout(field.data_type(), declared.modifier == Modifier::None), declared))
     };
     // A constant or a parameter can owe its type to the cast.
-    let is_own = |it: &BaseType| {
-        operand.any_column_refs() || it.held_as.is_primitive() && !it.held_as.is_decimal()
-    };
-    base_type(operand).filter(is_own).is_some_and(|own| Some(own) == base_type(cast))
+    let is_own =
+        |held: &DataType| operand.any_column_refs() || held.is_primitive() && !held.is_decimal();
+    type_of(operand).filter(|it| is_own(&it.0)).is_some_and(|own| Some(own) == type_of(cast))
 }
 
 fn in_one_layout(data_type: &DataType, is_plain: bool) -> DataType {
@@ -111,13 +97,18 @@ fn in_one_layout(data_type: &DataType, is_plain: bool) -> DataType {
         text if text.is_string() => TEXT,
         bytes if is_bytea(bytes) => BYTES,
         number if is_plain && is_fraction(number) => plain_numeric(),
+        // The declared type has the precision, and a zone's name does not count.
+        DataType::Timestamp(unit, zone) => DataType::Timestamp(
+            (*unit).max(TimeUnit::Microsecond),
+            zone.as_ref().map(|_| UTC.into()),
+        ),
         other => other.clone(),
     }
 }
 
 fn is_transparent(value: &Expr) -> bool {
     matches!(value, Expr::ScalarFunction(call)
-        if [&*PROVISIONAL, &NAMED_CAST, &OF_KIND].contains(&&call.func))
+        if [&*PROVISIONAL, &NAMED_CAST, &TYPED, &DIMENSIONS].contains(&&call.func))
 }
 
 fn states_modifiers(value: &Expr) -> bool {
@@ -128,83 +119,4 @@ fn states_modifiers(value: &Expr) -> bool {
 
 fn number(constant: &Expr) -> Option<i64> {
     constant.as_literal()?.to_string().parse().ok()
-}
-
-/// Of a value of these rows, as it is written.
-#[recursive::recursive]
-pub fn modifiers(value: &Expr, rows: &LogicalPlan) -> Modifiers {
-    let of = |operand: &Expr| modifiers(operand, rows);
-    match value {
-        Expr::Column(column) => {
-            rows.schema().maybe_index_of_column(column).map_or(vec![], |at| of_column(rows, at))
-        }
-        Expr::OuterReferenceColumn(field, _) => of_field(field),
-        Expr::ScalarSubquery(query) => of_column(&query.subquery, 0),
-        Expr::Alias(alias) => of(&alias.expr),
-        Expr::Cast(node) => of_type(node.field.data_type()),
-        Expr::Case(case) => {
-            let results = case.when_then_expr.iter().map(|(_, result)| of(result));
-            shared(results.chain([case.else_expr.as_deref().map_or(vec![], of)]))
-        }
-        Expr::ScalarFunction(call) => match call.name() {
-            "coalesce" | "greatest" | "least" | "make_array" => shared(call.args.iter().map(of)),
-            // It takes a `varchar` for a `text`.
-            "nullif" if call.args[0].to_field(rows.schema()).is_ok_and(|it| is_varying(&it.1)) => {
-                vec![]
-            }
-            "nullif" | "array_item" | "array_part" => of(&call.args[0]),
-            // Around anything but a cast it marks a computed value, such as `+price`.
-            _ if call.func == *NAMED_CAST && !matches!(call.args[0], Expr::Cast(_)) => vec![],
-            _ if is_transparent(value) => of(&call.args[0]),
-            "time_round" => call.args[1..].iter().filter_map(number).collect(),
-            _ if states_modifiers(value) => {
-                call.args[1..].iter().filter_map(number).skip_while(|it| *it == 0).collect()
-            }
-            _ => vec![],
-        },
-        _ => vec![],
-    }
-}
-
-#[recursive::recursive]
-fn of_column(rows: &LogicalPlan, at: usize) -> Modifiers {
-    match rows {
-        LogicalPlan::TableScan(_) => of_field(rows.schema().field(at)),
-        LogicalPlan::Projection(select) => modifiers(&select.expr[at], &select.input),
-        LogicalPlan::Values(list) => {
-            shared(list.values.iter().map(|row| modifiers(&row[at], rows)))
-        }
-        LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) | LogicalPlan::SubqueryAlias(_) => {
-            shared(rows.inputs().into_iter().map(|input| of_column(input, at)))
-        }
-        _ => {
-            let column = Column::from(rows.schema().qualified_field(at));
-            let source = rows.inputs().into_iter().find(|it| it.schema().has_column(&column));
-            source.map_or(vec![], |input| modifiers(&column.into(), input))
-        }
-    }
-}
-
-fn of_field(field: &Field) -> Modifiers {
-    match padded_width(field).or(varying_length(field)) {
-        Some(length @ 1..) => vec![length.into()],
-        _ => of_type(field.data_type()),
-    }
-}
-
-fn of_type(data_type: &DataType) -> Modifiers {
-    match *innermost(data_type) {
-        ref plain if *plain == PROVISIONAL_NUMERIC => vec![],
-        DataType::Decimal128(precision, scale) | DataType::Decimal256(precision, scale) => {
-            vec![precision.into(), scale.into()]
-        }
-        DataType::Timestamp(TimeUnit::Second, _) => vec![0],
-        DataType::Timestamp(TimeUnit::Millisecond, _) => vec![3],
-        _ => vec![],
-    }
-}
-
-/// Values that meet keep theirs only if all agree.
-fn shared(mut each: impl Iterator<Item = Modifiers>) -> Modifiers {
-    each.all_equal_value().unwrap_or_default()
 }

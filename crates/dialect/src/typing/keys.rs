@@ -16,7 +16,7 @@ use datafusion::logical_expr::{
 use pivotwell_protocol::Error;
 
 use super::text::{
-    collect_characters, has_own_spaces, holds_text, is_trimmed, pick_character, trimmed, width,
+    collect_characters, has_own_spaces, holds_text, is_trimmed, pick_text, trimmed, width,
     with_padding,
 };
 use crate::aggregates::{SPREAD, SQUARES, SUM, ZERO_LIKE, is_exact_aggregate, spread_named};
@@ -223,7 +223,7 @@ fn arguments(
         }
         "min" | "max" | "first_value" | "last_value" | "nth_value" | "lag" | "lead"
             if let [value, rest @ ..] = args
-                && let Some(width) = pick_character(value, rest.get_mut(1), schema)? =>
+                && let Some(width) = pick_text(value, rest.get_mut(1), schema)?.padded_width() =>
         {
             let width = lit(i64::from(width));
             return Ok(Some(Box::new(|text| TO_CHARACTER.call(vec![text, width]))));

@@ -12,7 +12,7 @@ use datafusion::logical_expr::{
 use super::implicit::{Meeting, Taker, check_cast, check_conversion, is_quoted};
 use crate::functions::{
     Decimal, MOST_DIGITS, NARROW, NUMERIC_SERIES, Number, PROVISIONAL_NUMERIC, RANGE_KEY,
-    STATED_SCALE, TO_NUMBER, TRIMMED, TRY_NUMBER, digits_of, fitting_type, is_fraction, is_number,
+    TO_NUMBER, TRIMMED, TRY_NUMBER, digits_of, fitting_type, is_fraction, is_number,
     is_plain_numeric, numeric_type, plain_numeric, to_number, with_replaced,
 };
 use crate::names::type_name;
@@ -131,7 +131,7 @@ pub fn to_numeric(value: Expr, from: &DataType) -> Result<Expr> {
 pub fn as_plain(column: &Column, field: &Field) -> Option<Expr> {
     let own = field.data_type();
     let plain = with_replaced(own, &PROVISIONAL_NUMERIC, &plain_numeric());
-    (plain != *own && !field.metadata().contains_key(STATED_SCALE))
+    (plain != *own && crate::SqlType::marked_on(field).is_none())
         .then(|| TRIMMED.call(vec![super::expr::convert(column.clone().into(), own, &plain)]))
 }
 

@@ -2,7 +2,7 @@
 //!
 //! It is found while the plan is typed, so that a placeholder meets the final type of its neighbours.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field};
@@ -14,11 +14,13 @@ use pivotwell_visit::TreeNode;
 
 use super::expr::is_comparison;
 use super::implicit::{is_quoted, is_untyped};
+use super::text_types::type_of;
 use super::type_of_constant;
 use super::unify::common_type;
 use crate::functions::{
     MULTIPLY, ROW, TEXT, is_bytea, is_fraction, is_number, plain_numeric, provisional_type,
 };
+use crate::sql_type::{BaseType, SqlType};
 
 /// By the placeholders' names.
 #[derive(Default)]
@@ -27,6 +29,8 @@ pub struct ParameterTypes {
     pub demanded: HashMap<String, DataType>,
     /// Those that merely do, as the type that a function takes a NULL for.
     pub accepted: HashMap<String, DataType>,
+    /// Those that meet a `char(n)`, and so are one.
+    pub characters: HashSet<String>,
     /// The arguments of the call at hand that its function is left to type.
     open_arguments: Vec<String>,
 }
@@ -221,6 +225,9 @@ impl ParameterTypes {
         if op.is_logic_operator() {
             return self.demand([left, right], &Boolean);
         }
+        if is_comparison(op) {
+            self.note_characters(&[left, right], schema);
+        }
         let Some(other) = self.known_type(left, schema).or(self.known_type(right, schema)) else {
             if is_comparison(op) {
                 self.accept([left, right], &Utf8);
@@ -247,11 +254,21 @@ impl ParameterTypes {
 
     fn unify<'a>(&mut self, operands: impl IntoIterator<Item = &'a Expr>, schema: &DFSchema) {
         let operands: Vec<_> = operands.into_iter().collect();
+        self.note_characters(&operands, schema);
         let common = common(operands.iter().filter_map(|it| self.known_type(it, schema)));
         match common {
             Some(DataType::Null) => self.accept(operands, &DataType::Utf8),
             Some(common) => self.demand(operands, &common),
             None => {}
+        }
+    }
+
+    fn note_characters(&mut self, operands: &[&Expr], schema: &DFSchema) {
+        let open: Vec<_> = operands.iter().filter_map(|it| name_of(it)).collect();
+        let others = operands.iter().filter(|it| !open.is_empty() && name_of(it).is_none());
+        if SqlType::common(others.filter_map(|it| type_of(it, schema).ok())).base == BaseType::Char
+        {
+            self.characters.extend(open.into_iter().map(String::from));
         }
     }
 

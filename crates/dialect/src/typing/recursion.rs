@@ -18,12 +18,10 @@ use pivotwell_visit::PlanWalks;
 
 use super::implicit::Meeting;
 use super::keys::{self, field_has_spellings};
-use super::sets::{align_characters, conform, distinct, widen};
+use super::sets::{align_texts, conform, distinct, widen};
 use super::text::trimmed;
 use crate::algebra::{extend, narrow, take};
-use crate::functions::{
-    MOST_DIGITS, ORDER_KEY, digits_of, fitting_type, is_number, padded_width, plain_numeric,
-};
+use crate::functions::{MOST_DIGITS, ORDER_KEY, digits_of, fitting_type, is_number, plain_numeric};
 
 pub fn typed(
     node: RecursiveQuery,
@@ -41,11 +39,13 @@ pub fn typed(
         let fields: Vec<_> =
             fields.map(|(it, own)| Field::clone(it).with_data_type(own.clone())).collect();
         let mut step = Arc::new(type_term(reading(written.clone(), &node.name, &fields, &[])?)?);
-        align_characters(vec![&mut seed, &mut step])?;
-        let widths = |fields: &Fields| fields.iter().map(|it| padded_width(it)).collect::<Vec<_>>();
+        align_texts(vec![&mut seed, &mut step], false)?;
+        let marks_of = |fields: &Fields| {
+            fields.iter().map(|it| crate::SqlType::marked_on(it)).collect::<Vec<_>>()
+        };
         let both = types.iter().zip(types_of(&step));
         let wider = both.map(|(own, next)| holding(own, &next)).collect::<Result<Vec<_>>>()?;
-        if wider != types || widths(&marks) != widths(seed.schema().fields()) {
+        if wider != types || marks_of(&marks) != marks_of(seed.schema().fields()) {
             types = wider;
             continue;
         }

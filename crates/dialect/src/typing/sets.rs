@@ -14,16 +14,25 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
 
 use super::composite::for_quoted;
-use super::expr::{coerce, convert};
+use super::expr::convert;
 use super::implicit::{Meeting, is_quoted};
 use super::keys::key_of;
-use super::text::{as_padded, common_width, has_own_spaces, meet_as_characters, without_padding};
+use super::text::{as_padded, has_own_spaces, without_padding};
+use super::text_types::{self, converted, marked};
 use super::unify::{common_type, meet};
 use crate::algebra::{
     aggregate, columns, contains, join, map_inputs, named, narrow, number_rows, one_row, project,
     take, union,
 };
-use crate::functions::{TO_CHARACTER, is_number, is_varying, padded_width};
+use crate::functions::is_number;
+use crate::sql_type::{BaseType, SqlType};
+
+/// What values keep where they meet, although that costs something.
+#[derive(Clone, Copy)]
+pub struct Keeps {
+    pub zeros: bool,
+    pub text_types: bool,
+}
 
 pub fn distinct(input: LogicalPlan) -> Result<LogicalPlan> {
     match columns(input.schema()) {
@@ -46,12 +55,12 @@ pub fn resolve_grouping(mut node: Aggregate) -> Result<LogicalPlan> {
     map_inputs(resolved, |groups| map_inputs(groups, |_| Ok(input.as_ref().clone())))
 }
 
-pub fn union_all(mut node: Union, keeps_zeros: bool) -> Result<LogicalPlan> {
+pub fn union_all(mut node: Union, keeps: Keeps) -> Result<LogicalPlan> {
     read_constants(node.inputs.iter_mut().collect(), "UNION")?;
-    if keeps_zeros {
+    if keeps.zeros {
         super::zeros::keep_in_columns(node.inputs.iter_mut().collect())?;
     }
-    align_characters(node.inputs.iter_mut().collect())?;
+    align_texts(node.inputs.iter_mut().collect(), keeps.text_types)?;
     let types = common_types(&node.inputs, "UNION")?;
     let mut inputs = vec![];
     for input in node.inputs {
@@ -64,18 +73,21 @@ pub fn union_all(mut node: Union, keeps_zeros: bool) -> Result<LogicalPlan> {
 }
 
 /// With `ALL`, the nth copy of a left row has a match if the right side has at least n copies.
-pub fn intersect_or_except(mut node: Join, keeps_zeros: bool) -> Result<LogicalPlan> {
+pub fn intersect_or_except(
+    mut node: Join,
+    drops_copies: bool,
+    keeps: Keeps,
+) -> Result<LogicalPlan> {
     const COPY: &str = "__copy";
     const COPIES: &str = "__copies";
     read_constants(vec![&mut node.left, &mut node.right], "INTERSECT or EXCEPT")?;
-    if keeps_zeros {
+    if keeps.zeros {
         super::zeros::keep_in_columns(vec![&mut node.left, &mut node.right])?;
     }
-    align_characters(vec![&mut node.left, &mut node.right])?;
+    align_texts(vec![&mut node.left, &mut node.right], keeps.text_types)?;
     let types = common_types(&[node.left.clone(), node.right.clone()], "INTERSECT or EXCEPT")?;
-    let has_no_copies =
-        matches!(node.left.as_ref(), LogicalPlan::Aggregate(groups) if groups.aggr_expr.is_empty());
     let (left, right) = (conform(take(node.left), &types)?, conform(take(node.right), &types)?);
+    let left = if drops_copies { super::keys::plan(distinct(left)?)? } else { left };
     let schema = left.schema().clone();
     let right = keys_only(right)?;
     let left_row: Vec<_> = columns(&schema).into_iter().map(|it| key_of(it, &schema)).collect();
@@ -83,7 +95,7 @@ pub fn intersect_or_except(mut node: Join, keeps_zeros: bool) -> Result<LogicalP
     let pairs = left_row.iter().cloned().zip(right_row.iter().cloned());
     let mut same: Vec<_> =
         pairs.map(|(l, r)| binary_expr(l, Operator::IsNotDistinctFrom, r)).collect();
-    if has_no_copies {
+    if drops_copies {
         return join(left, node.join_type, right, same);
     }
     let left = number_rows(left, left_row, vec![], COPY)?;
@@ -114,7 +126,7 @@ pub fn select_each(node: Values) -> Result<LogicalPlan> {
 
 pub fn values(
     node: Values,
-    keeps_zeros: bool,
+    keeps: Keeps,
     mut typed: impl FnMut(Expr) -> Result<Expr>,
 ) -> Result<LogicalPlan> {
     let mut rows = node.values;
@@ -123,11 +135,10 @@ pub fn values(
         for row in &mut rows {
             row[at] = typed(std::mem::take(&mut row[at]))?;
         }
-        if keeps_zeros {
+        if keeps.zeros {
             super::zeros::keep_in(rows.iter_mut().map(|row| &mut row[at]).collect(), &no_columns)?;
         }
-        let width =
-            meet_as_characters(rows.iter_mut().map(|it| &mut it[at]).collect(), &no_columns)?;
+        let own = text_types::meet(rows.iter_mut().map(|it| &mut it[at]).collect(), &no_columns)?;
         let types =
             rows.iter().map(|it| it[at].get_type(&no_columns)).collect::<Result<Vec<_>>>()?;
         meet(rows.iter_mut().map(|row| &mut row[at]).collect(), &types, Meeting::Choice("VALUES"))?;
@@ -138,13 +149,11 @@ pub fn values(
         for row in &mut rows {
             let from = row[at].get_type(&no_columns)?;
             let cell = convert(std::mem::take(&mut row[at]), &from, &common);
-            row[at] = match width {
-                Some(width) => {
-                    coerce(TO_CHARACTER.call(vec![cell, lit(i64::from(width))]), &no_columns)?
-                }
-                None if has_own_spaces(&cell, &no_columns) => without_padding(cell, &no_columns)?,
-                None => cell,
+            let cell = match own.base {
+                BaseType::Char => cell,
+                _ => without_padding(cell, &no_columns)?,
             };
+            row[at] = marked(cell, own, keeps.text_types, &no_columns)?;
         }
     }
     crate::algebra::values(rows)
@@ -155,36 +164,53 @@ fn quoted_at(input: &LogicalPlan, at: usize) -> Option<Expr> {
     Some(select.expr[at].clone().unalias()).filter(is_quoted)
 }
 
-/// Gives the columns of `char(n)` the width in which they meet those of the other inputs.
-pub fn align_characters(mut inputs: Vec<&mut Arc<LogicalPlan>>) -> Result<()> {
-    for at in 0..inputs[0].schema().fields().len() {
-        let width = |input: &LogicalPlan| padded_width(input.schema().field(at));
-        if inputs.iter().all(|input| width(input) == width(inputs[0])) {
-            continue;
+/// The type of a column of an input of a set operation. A constant that the input selects may have none yet.
+fn text_type(input: &LogicalPlan, at: usize) -> Result<SqlType> {
+    match input {
+        LogicalPlan::SubqueryAlias(renamed) => text_type(&renamed.input, at),
+        LogicalPlan::Projection(select) => {
+            text_types::type_of(&select.expr[at], select.input.schema())
         }
-        let is_open = |input: &LogicalPlan| {
-            quoted_at(input, at).is_some() || input.schema().field(at).data_type().is_null()
-        };
-        let widths: Vec<_> = inputs.iter().filter(|it| !is_open(it)).map(|it| width(it)).collect();
-        let is_padded = common_width(&widths, true).is_some();
-        let first = inputs.iter().find(|it| !is_open(it));
-        let is_varchar = first.is_some_and(|it| is_varying(it.schema().field(at)));
-        let padded = inputs.iter().find(|it| width(it).is_some());
-        let padded = padded.map(|it| it.schema().field(at).data_type().clone());
-        for input in &mut inputs {
-            let (schema, mut values) = (input.schema(), columns(input.schema()));
-            let value = match (std::mem::take(&mut values[at]), &padded) {
-                (null, Some(wanted)) if null.get_type(schema)?.is_null() => {
-                    cast(null, wanted.clone())
+        _ => text_types::type_of(&input.schema().qualified_field(at).into(), input.schema()),
+    }
+}
+
+/// Gives each column of texts the type in which it meets those of the other inputs.
+pub fn align_texts(mut inputs: Vec<&mut Arc<LogicalPlan>>, can_differ: bool) -> Result<()> {
+    let width = inputs[0].schema().fields().len();
+    let mut meetings = vec![];
+    for at in 0..width {
+        let marks = inputs.iter().filter_map(|it| SqlType::marked_on(it.schema().field(at)));
+        if marks
+            .into_iter()
+            .any(|it| it.base.is_text() && (can_differ || it.base != BaseType::Varchar))
+        {
+            let types = inputs.iter().map(|it| text_type(it, at)).collect::<Result<Vec<_>>>()?;
+            let mut held = inputs.iter().map(|it| it.schema().field(at).data_type());
+            let held = held.find(|it| !it.is_null()).cloned().unwrap_or(DataType::Null);
+            meetings.push((at, SqlType::common(types), held));
+        }
+    }
+    for input in &mut inputs {
+        let (schema, mut values) = (input.schema(), columns(input.schema()));
+        for (at, common, held) in &meetings {
+            if SqlType::of(schema.field(*at)) == *common {
+                continue;
+            }
+            let value = match std::mem::take(&mut values[*at]) {
+                null if null.get_type(schema)?.is_null() => cast(null, held.clone()),
+                value => value,
+            };
+            let value = match common.base {
+                BaseType::Char => as_padded(value, schema)?,
+                _ => {
+                    let value = without_padding(converted(value, *common, schema)?, schema)?;
+                    marked(value, *common, true, schema)?
                 }
-                (value, _) => value,
             };
-            let value = match is_padded {
-                true => as_padded(value, schema)?,
-                false if is_varchar && is_varying(schema.field(at)) => value,
-                false => without_padding(value, schema)?,
-            };
-            values[at] = named(value, &schema.qualified_field(at).into());
+            values[*at] = named(value, &schema.qualified_field(*at).into());
+        }
+        if values != columns(schema) {
             **input = Arc::new(project(input.as_ref().clone(), values)?);
         }
     }

@@ -2,7 +2,6 @@
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::tree_node::TreeNodeRecursion::{Continue, Stop};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions::string::expr_fn::rtrim;
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -10,19 +9,21 @@ use datafusion::logical_expr::{
     Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit, when,
 };
 use pivotwell_protocol::SqlState;
-use pivotwell_visit::{PlanWalks, TreeNode};
+use pivotwell_visit::TreeNode;
 
 use super::expr::{binary, coerce, convert};
 use super::implicit::{Meeting, is_quoted};
 use super::keys::{Finish, choose_by_key};
-use crate::algebra::{columns, mentions, named, project};
+use super::text_types::{self, base_of, common_of, converted, read_beside};
+use crate::algebra::{named, project};
 use crate::functions::{
-    BYTE_LENGTH, BYTES, CONCATENATION, IN_ROW, JSON_JOINED, Json, KEYED_CHARACTERS, LIKE_PATTERN,
-    NAMED_CAST, OF_KEYED, OVERLAY, PRINT, REPLACE_CHARACTERS, RESPELL_REGEX, TEXT, TO_CHARACTER,
-    TO_VARYING, TRIM_ITEMS, WITH_SPACES, failure, is_bytea, is_padded, is_varying, item_type,
-    padded_width, with_replaced,
+    BYTE_LENGTH, BYTE_NUMBER, BYTES, CONCATENATION, IN_ROW, INCLUDES, JSON_JOINED, Json,
+    KEYED_CHARACTERS, LIKE_PATTERN, NAMED_CAST, OF_KEYED, OVERLAY, PRINT, REPLACE_CHARACTERS,
+    RESPELL_REGEX, TEXT, TO_CHARACTER, TRIM_ITEMS, WITH_SPACES, cast_of_text, failure, is_bytea,
+    is_padded, item_type, padded_width, with_replaced, with_type,
 };
 use crate::local_time::innermost;
+use crate::sql_type::{BaseType, SqlType};
 
 fn text(constant: &str) -> Expr {
     lit(ScalarValue::Utf8View(Some(constant.into())))
@@ -36,86 +37,40 @@ pub fn width(value: &Expr, schema: &DFSchema) -> Result<Option<u32>> {
     })
 }
 
-/// A quoted constant beside a `char(n)` is one too, so the spaces at its end do not count.
-pub fn unpad_constants(operands: &mut [&mut Expr], schema: &DFSchema) {
-    fn ending_in_space(operand: &mut Expr) -> Option<&mut String> {
-        let Expr::Literal(ScalarValue::Utf8(text), _) = operand else { return None };
-        text.as_mut().filter(|text| text.ends_with(' '))
-    }
-    if operands.iter_mut().any(|operand| ending_in_space(operand).is_some())
-        && operands.iter().any(|operand| matches!(width(operand, schema), Ok(Some(_))))
-    {
-        for text in operands.iter_mut().filter_map(|operand| ending_in_space(operand)) {
-            text.truncate(text.trim_end_matches(' ').len());
-        }
-    }
-}
-
-fn is_varchar(value: &Expr, schema: &DFSchema) -> bool {
-    matches!(value, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarFunction(_))
-        && value.to_field(schema).is_ok_and(|(_, field)| is_varying(&field))
-}
-
-/// Whether a plan as written has a `char(n)`, beside which alone a `varchar` differs from `text`.
-pub fn has_characters(plan: &LogicalPlan) -> bool {
-    let is_cast =
-        |it: &Expr| matches!(it, Expr::ScalarFunction(call) if call.func == *TO_CHARACTER);
-    let search = plan.apply_with_subqueries_dyn(&mut |node| {
-        let is_read = node.inputs().is_empty()
-            && node.schema().fields().iter().any(|it| padded_width(it).is_some());
-        Ok(if is_read || mentions(node, is_cast) { Stop } else { Continue })
-    });
-    !matches!(search, Ok(Continue))
-}
-
-/// Whether it yields or collects some of several values, of which the first that has a type is a `varchar`.
-pub fn picks_varchar(node: &mut Expr, schema: &DFSchema) -> bool {
-    if let Expr::ScalarSubquery(rows) = node {
-        return rows.subquery.schema().fields().iter().any(|it| is_varying(it));
-    }
-    let values = match node {
-        Expr::ScalarFunction(call) if call.name() == "nullif" => vec![],
-        Expr::ScalarFunction(call)
-            if matches!(call.name(), "make_array" | "array_item" | "array_part") =>
-        {
-            call.args.iter_mut().collect()
-        }
-        other => branches(other),
+/// As [`compared`], for operands that are all compared with the first. Where it `is_list`, the others are
+/// constants, which take the type of what is looked up.
+pub fn read_compared(operands: &mut [&mut Expr], is_list: bool, schema: &DFSchema) -> Result<()> {
+    let has_rule = |it: &BaseType| matches!(it, BaseType::Char | BaseType::Name | BaseType::Byte);
+    let Some(at) = operands.iter().position(|it| has_rule(&base_of(it, schema))) else {
+        return Ok(());
     };
-    values
-        .into_iter()
-        .find(|it| !is_quoted(it) && !is_null(it))
-        .is_some_and(|it| is_varchar(it, schema))
-}
-
-pub fn as_varchar(text: Expr, schema: &DFSchema) -> Result<Expr> {
-    coerce(TO_VARYING.call(vec![text, lit(-1_i64)]), schema)
-}
-
-/// As [`compared`], for operands that are all compared with the first.
-pub fn unpad_varchars(operands: &mut [&mut Expr], schema: &DFSchema) -> Result<()> {
-    if operands.iter().any(|it| is_varchar(it, schema))
-        && operands.iter().any(|it| matches!(width(it, schema), Ok(Some(_))))
-    {
-        for operand in operands.iter_mut().filter(|it| is_varchar(it, schema)) {
-            **operand = unpadded(std::mem::take(operand), schema)?;
-        }
+    let (base, is_array) =
+        (base_of(operands[at], schema), operands[at].get_type(schema)?.is_nested());
+    let is_typed = is_list && !is_quoted(operands[0]);
+    for operand in operands.iter_mut().filter(|_| at == 0 || !is_typed) {
+        **operand = read_beside(std::mem::take(operand), base, is_array, schema)?;
     }
     Ok(())
 }
 
-/// A `varchar` that is compared with a `char(n)` is one too.
+/// A value as it is compared with another, which may be of other rows.
 pub fn compared(value: Expr, own: &DFSchema, other: &Expr, others: &DFSchema) -> Result<Expr> {
-    match is_varchar(&value, own) && width(other, others)?.is_some() {
-        true => unpadded(value, own),
-        false => Ok(trimmed(value, own)),
+    let is_array = other.get_type(others)?.is_nested();
+    Ok(trimmed(read_beside(value, base_of(other, others), is_array, own)?, own))
+}
+
+/// A cast of a typed text. One of a `"char"` to an `integer` gives its code.
+pub fn before_cast(value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
+    match base_of(&value, schema) {
+        BaseType::Byte if *to == DataType::Int32 => coerce(BYTE_NUMBER.call(vec![value]), schema),
+        _ => without_padding(value, schema),
     }
 }
 
 /// The width of a value that had its own spaces, and has been trimmed.
 const TRIMMED: u32 = u32::MAX;
 
-fn as_character(text: Expr, width: u32, schema: &DFSchema) -> Result<Expr> {
+pub fn as_character(text: Expr, width: u32, schema: &DFSchema) -> Result<Expr> {
     coerce(TO_CHARACTER.call(vec![text, lit(i64::from(width))]), schema)
 }
 
@@ -145,48 +100,59 @@ pub fn trimmed(value: Expr, schema: &DFSchema) -> Expr {
     }
 }
 
-/// The width of a scalar subquery must outlast the join that it becomes.
-pub fn keep_width(subquery: Expr, schema: &DFSchema) -> Result<Expr> {
-    match width(&subquery, schema)? {
-        Some(width) => as_character(subquery, width, schema),
-        None => Ok(subquery),
-    }
-}
-
-/// Has one node `typed`, whose operands are done and may be of `char(n)`. A choice among such is one too.
+/// Has one node `typed`, whose operands are done and may be texts of any type. Returns it with the type
+/// that it has yet to be [marked](text_types::marked) with.
 pub fn with_characters(
     mut node: Expr,
     schema: &DFSchema,
     typed: impl FnOnce(Expr) -> Result<Expr>,
-) -> Result<Expr> {
+) -> Result<(Expr, SqlType)> {
     // Beside a `text`, the `char(n)` of `nullif` becomes one.
     if let Expr::ScalarFunction(call) = &mut node
         && let ("nullif", [value, other]) = (call.func.name(), &mut call.args[..])
         && width(value, schema)?.is_some()
         && other.get_type(schema)?.is_string()
-        && !(is_quoted(other) || is_varchar(other, schema) || width(other, schema)?.is_some())
+        && matches!(base_of(other, schema), BaseType::Text | BaseType::Name | BaseType::Byte)
     {
         *value = unpadded(std::mem::take(value), schema)?;
     }
+    let mut common = None;
     if let Expr::ScalarFunction(call) = &node
         && let ("nullif", [value, other]) = (call.name(), &call.args[..])
-        && (has_own_spaces(value, schema)
-            || is_varchar(value, schema) && width(other, schema)?.is_some())
-        && !value.is_volatile()
     {
-        let is_equal = binary(trimmed(value.clone(), schema), Operator::Eq, other.clone(), schema)?;
-        node = when(is_equal.is_not_true(), value.clone()).end()?;
+        // It yields its first operand, in the type in which that is compared.
+        let own = text_types::type_of(value, schema)?;
+        let result = match (own.base, base_of(other, schema)) {
+            (BaseType::Varchar | BaseType::Unknown, BaseType::Char) => SqlType::character(0),
+            (BaseType::Varchar, _) => BaseType::Text.into(),
+            (BaseType::Unknown, other) if cast_of_text(other).is_some() => other.into(),
+            _ => own,
+        };
+        common = Some(result);
+        if result.padded_width() == Some(0)
+            && !value.is_volatile()
+            && holds_text(&value.get_type(schema)?)
+        {
+            let is_equal = binary(value.clone(), Operator::Eq, other.clone(), schema)?;
+            let kept = converted(value.clone(), result, schema)?;
+            node = when(is_equal.is_not_true(), kept).end()?;
+        }
     }
-    let mut common = meet_as_characters(branches(&mut node), schema)?;
-    if let Expr::ScalarFunction(call) = &mut node {
-        common = common.or(carry_spaces(call, schema)?);
-    }
+    let common = match (common, &mut node) {
+        (Some(common), _) => common,
+        (_, Expr::ScalarFunction(call))
+            if !matches!(call.name(), "coalesce" | "greatest" | "least") =>
+        {
+            carry_spaces(call, schema)?
+        }
+        (_, choice) => text_types::meet(branches(choice), schema)?,
+    };
     let node = node.map_children(|operand| Ok(Transformed::yes(trimmed(operand, schema))))?.data;
     let mut node = typed(node)?;
-    if common == Some(0) {
+    if common.padded_width() == Some(0) {
         choose_without_spaces(&mut node, schema)?;
     }
-    common.into_iter().try_fold(node, |node, width| as_character(node, width, schema))
+    Ok((node, common))
 }
 
 /// The spaces of a `char(n)` do not count for `greatest` and `least`. Those of arrays have keys already.
@@ -207,17 +173,13 @@ fn choose_without_spaces(node: &mut Expr, schema: &DFSchema) -> Result<()> {
 }
 
 /// The values of which a node yields one, in the order in which they have a say in its type.
-pub fn branches(node: &mut Expr) -> Vec<&mut Expr> {
+fn branches(node: &mut Expr) -> Vec<&mut Expr> {
     match node {
         Expr::Case(case) => {
             let results = case.when_then_expr.iter_mut().map(|(_, result)| &mut **result);
             case.else_expr.as_deref_mut().into_iter().chain(results).collect()
         }
-        Expr::ScalarFunction(call) => match call.func.name() {
-            "coalesce" | "greatest" | "least" => call.args.iter_mut().collect(),
-            "nullif" => call.args.iter_mut().take(1).collect(),
-            _ => vec![],
-        },
+        Expr::ScalarFunction(call) => call.args.iter_mut().collect(),
         _ => vec![],
     }
 }
@@ -236,30 +198,43 @@ fn as_field(value: Expr, schema: &DFSchema) -> Result<Expr> {
     Ok(NAMED_CAST.call(vec![cast(value, with_replaced(&own, innermost(&own), &text))]))
 }
 
-/// A `char(n)` takes its spaces into an array or a row, and out of it again. Returns the width of
+/// A `char(n)` takes its spaces into an array or a row, and out of it again. Returns the type of
 /// the call's result.
-fn carry_spaces(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<u32>> {
+fn carry_spaces(call: &mut ScalarFunction, schema: &DFSchema) -> Result<SqlType> {
+    let text = SqlType::from(BaseType::Text);
     let name = call.func.name();
     let carried = match name {
         "make_array" | "array_append" | "array_concat" | "array_prepend" => call.args.len(),
         _ if call.func == *CONCATENATION => call.args.len(),
         "array_item" | "array_element" | "array_part" | "trim_array" | "__items" => 1,
         "sort_list" | "array_compact" | "most_frequent" | "array_text" | "print" => 1,
+        "replace_items"
+            if let mut texts = call.args.iter_mut().collect::<Vec<_>>()
+                && common_of(&texts, schema)?.base == BaseType::Name =>
+        {
+            return text_types::meet(std::mem::take(&mut texts), schema);
+        }
+        _ if call.func == *INCLUDES => {
+            read_compared(&mut call.args.iter_mut().collect::<Vec<_>>(), false, schema)?;
+            0
+        }
         "any_item" | "item_position" | "item_positions" | "replace_items" => {
-            let [list, value, replacement @ ..] = &mut call.args[..] else { return Ok(None) };
-            unpad_constants(&mut [&mut *list, &mut *value], schema);
-            *value = compared(std::mem::take(value), schema, list, schema)?;
-            if is_varchar(list, schema) && width(value, schema)?.is_some() && name == "any_item" {
+            let [list, value, replacement @ ..] = &mut call.args[..] else { return Ok(text) };
+            let own = base_of(list, schema);
+            *value = trimmed(read_beside(std::mem::take(value), own, false, schema)?, schema);
+            if own == BaseType::Varchar && width(value, schema)?.is_some() && name == "any_item" {
                 *list = unpadded(std::mem::take(list), schema)?;
             }
-            if name != "replace_items" || width(list, schema)?.is_none() {
-                return Ok(None);
+            match name {
+                "replace_items" if own == BaseType::Char => {}
+                "replace_items" => return Ok(own.into()),
+                _ => return Ok(text),
             }
             for kept in replacement.iter_mut().chain([list]).filter(|it| !is_quoted(it)) {
                 *kept = NAMED_CAST.call(vec![with_padding(std::mem::take(kept), schema)?]);
             }
             call.func = REPLACE_CHARACTERS.clone();
-            return Ok(Some(0));
+            return Ok(SqlType::character(0));
         }
         "struct" | "__array_order" => {
             for field in &mut call.args {
@@ -270,65 +245,21 @@ fn carry_spaces(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<u
         "get_field" if let [record, _] = &call.args[..] => {
             let (record, field) = (record.get_type(schema)?, Expr::ScalarFunction(call.clone()));
             let is_character = field.get_type(schema).is_ok_and(|own| is_padded(&record, &own));
-            return Ok(is_character.then_some(0));
+            return Ok(if is_character { SqlType::character(0) } else { text });
         }
         _ => 0,
     };
-    let mut typed =
-        call.args.iter_mut().take(carried).filter(|it| !is_quoted(it) && !is_null(it)).peekable();
-    let is_padded = match typed.peek() {
-        Some(first) => width(first, schema)?.is_some(),
-        None => false,
-    };
-    for operand in typed.filter(|_| is_padded) {
-        if width(operand, schema)?.is_some() {
-            *operand = NAMED_CAST.call(vec![with_padding(std::mem::take(operand), schema)?]);
-        }
+    let operands: Vec<_> = call.args.iter_mut().take(carried).collect();
+    let common = SqlType::from(common_of(&operands, schema)?.base);
+    // A quoted constant may spell an array or an item, so only an item of `ARRAY[…]` is converted.
+    for operand in operands.into_iter().filter(|it| !is_quoted(it) || name == "make_array") {
+        *operand = converted(std::mem::take(operand), common, schema)?;
     }
-    Ok((is_padded && !matches!(name, "array_text" | "print")).then_some(0))
-}
-
-/// The items of the arrays of `char(n)` or `varchar` that a node unnests are of that type too.
-pub fn unnested(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let LogicalPlan::Unnest(node) = &plan else { return Ok(plan) };
-    let mut values = columns(&node.schema);
-    for (at, list) in &node.list_type_columns {
-        let (lists, items) = (node.input.schema().field(*at), &list.output_column);
-        let marked = match padded_width(lists) {
-            Some(_) => as_character(items.clone().into(), 0, &node.schema)?,
-            None if is_varying(lists) => as_varchar(items.clone().into(), &node.schema)?,
-            None => continue,
-        };
-        values[node.schema.index_of_column(items)?] = named(marked, items);
-    }
-    if values == columns(&node.schema) { Ok(plan) } else { project(plan, values) }
+    Ok(if matches!(name, "array_text" | "print") { text } else { common })
 }
 
 pub fn is_null(value: &Expr) -> bool {
     value.as_literal().is_some_and(ScalarValue::is_null)
-}
-
-/// The width in which values of these widths meet, if the first is of `char(n)`. The values that have no
-/// type yet are left out, and `has_constants` says whether any of those is not NULL.
-pub fn common_width(widths: &[Option<u32>], has_constants: bool) -> Option<u32> {
-    let first = (*widths.first()?)?;
-    Some(if !has_constants && widths.iter().all(|it| *it == Some(first)) { first } else { 0 })
-}
-
-/// Returns their [`common_width`]. If they differ in theirs, they become text with their own spaces.
-pub fn meet_as_characters(values: Vec<&mut Expr>, schema: &DFSchema) -> Result<Option<u32>> {
-    let typed: Vec<_> = values.iter().filter(|it| !is_quoted(it) && !is_null(it)).collect();
-    if typed.first().is_none_or(|first| !matches!(width(first, schema), Ok(Some(_)))) {
-        return Ok(None);
-    }
-    let widths = typed.into_iter().map(|it| width(it, schema)).collect::<Result<Vec<_>>>()?;
-    let common = common_width(&widths, values.iter().any(|it| is_quoted(it)));
-    for value in values.into_iter().filter(|_| common == Some(0)) {
-        if width(value, schema)?.is_some() {
-            *value = NAMED_CAST.call(vec![with_padding(std::mem::take(value), schema)?]);
-        }
-    }
-    Ok(common)
 }
 
 /// The value as a `bpchar`, which keeps the spaces that it has.
@@ -370,19 +301,19 @@ pub fn with_padding(value: Expr, schema: &DFSchema) -> Result<Expr> {
     }
 }
 
-/// Prepares the operands of a call that yields one of them, and returns the width of its result.
-pub fn pick_character(
+/// Prepares the operands of a call that yields one of them, and returns the type of its result.
+pub fn pick_text(
     value: &mut Expr,
     default: Option<&mut Expr>,
     schema: &DFSchema,
-) -> Result<Option<u32>> {
+) -> Result<SqlType> {
     if width(value, schema)? == Some(TRIMMED) {
         *value = with_padding(std::mem::take(value), schema)?;
     }
-    meet_as_characters([value].into_iter().chain(default).collect(), schema)
+    text_types::meet([value].into_iter().chain(default).collect(), schema)
 }
 
-/// What makes an array of `char(n)` of the list that `array_agg` collects of this value.
+/// What gives the list that `array_agg` collects of this value the value's type.
 pub fn collect_characters(
     value: &mut Expr,
     is_distinct: bool,
@@ -398,23 +329,32 @@ pub fn collect_characters(
         Some(width @ 1..TRIMMED) => {
             Some(Box::new(move |list| mark(WITH_SPACES.call(vec![list, lit(i64::from(width))]))))
         }
+        None if let own @ (BaseType::Varchar | BaseType::Name | BaseType::Byte) =
+            base_of(value, schema) =>
+        {
+            Some(Box::new(move |list| with_type(list, own.into())))
+        }
         _ => None,
     })
 }
 
 /// A text, or each of an array's, without the spaces at its end.
-fn unpadded(value: Expr, schema: &DFSchema) -> Result<Expr> {
+pub fn unpadded(value: Expr, schema: &DFSchema) -> Result<Expr> {
     match item_type(&value.get_type(schema)?) {
         Some(_) => Ok(TRIM_ITEMS.call(vec![value])),
         None => coerce(rtrim(vec![value]), schema),
     }
 }
 
-/// A `char(n)` as plain text. The value stays, and its field no longer has a width.
+/// A text of any type as a `text`. The value stays, and its field no longer has a mark.
 pub fn without_padding(value: Expr, schema: &DFSchema) -> Result<Expr> {
     match width(&value, schema)? {
         Some(_) => unpadded(value, schema),
-        None if is_varchar(&value, schema) => Ok(NAMED_CAST.call(vec![value])),
+        None if value.as_literal().is_none()
+            && !matches!(base_of(&value, schema), BaseType::Text | BaseType::Unknown) =>
+        {
+            Ok(NAMED_CAST.call(vec![value]))
+        }
         None => Ok(value),
     }
 }

@@ -27,15 +27,8 @@ pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
 
 /// Converts the operands that DataFusion would convert otherwise.
 pub fn unify(mut operands: Vec<&mut Expr>, schema: &DFSchema, meeting: Meeting) -> Result<()> {
-    super::text::unpad_constants(&mut operands, schema);
-    let is_compared = match meeting {
-        Meeting::Choice(_) => false,
-        // The constants of a list take the type of what is looked up.
-        Meeting::List => super::text::width(operands[0], schema)?.is_some(),
-        _ => true,
-    };
-    if is_compared {
-        super::text::unpad_varchars(&mut operands, schema)?;
+    if !matches!(meeting, Meeting::Choice(_)) {
+        super::text::read_compared(&mut operands, matches!(meeting, Meeting::List), schema)?;
     }
     let types =
         operands.iter().map(|operand| operand.get_type(schema)).collect::<Result<Vec<_>>>()?;
@@ -114,7 +107,13 @@ fn preferred(types: &[&DataType]) -> Option<DataType> {
     if !types.iter().all(|t| matches!(t, DataType::Timestamp(..) | DataType::Date32)) {
         return None;
     }
+    let is_instant_in =
+        |unit, own: &DataType| matches!(own, DataType::Timestamp(it, Some(_)) if *it == unit);
     let unit = match types {
+        // They differ only in the names of their zones, and keep their precision.
+        [DataType::Timestamp(unit, _), ..] if types.iter().all(|it| is_instant_in(*unit, it)) => {
+            *unit
+        }
         [DataType::Timestamp(TimeUnit::Nanosecond, _), ..]
             if !types.contains(&&DataType::Date32) =>
         {

@@ -67,8 +67,8 @@ impl Prepared {
             let [statement] = &session.parse_with_marks(&sql).await?[..] else {
                 return Ok(Description { parameters: Vec::new(), columns: None });
             };
-            let mut declared: Vec<_> = bound.into_iter().map(|it| it.data_type).collect();
-            declared.resize(statement.parameter_count(), None);
+            let mut declared: Vec<_> = bound.iter().map(Parameter::as_null).collect();
+            declared.resize(statement.parameter_count(), Parameter::null(None));
             session.describe(statement, declared).await
         };
         let (description, interrupt) = flight_session.as_statement(work).await?;
@@ -94,7 +94,7 @@ impl Prepared {
             }
             described => described?,
         };
-        let fields = parameters.into_iter().zip(1..);
+        let fields = parameters.into_iter().filter_map(|it| it.data_type).zip(1..);
         let fields = fields.map(|(kind, number)| Field::new(format!("${number}"), kind, true));
         let parameters = Schema::new(fields.collect::<Vec<_>>());
         Ok(ActionCreatePreparedStatementResult {

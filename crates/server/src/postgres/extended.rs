@@ -15,7 +15,7 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::connection::Connection;
-use super::types::{Columns, Format, arrow_type, postgres_type, row_description};
+use super::types::{Columns, Format, declared_parameter, inferred_type, row_description};
 use super::wire::{SMALL_MESSAGE_BYTES, changed_columns, violation};
 use super::{parameters, type_lookup};
 use pivotwell_coordinator::session::{
@@ -27,6 +27,8 @@ pub struct Prepared {
     /// `None` if the text held no statement.
     statement: Option<Statement>,
     parameters: Vec<Type>,
+    /// Whether the client gave each its type.
+    are_declared: Vec<bool>,
     promise: Promise,
     bytes: usize,
     _charge: Option<Charge>,
@@ -108,7 +110,11 @@ impl Connection {
         let _charge =
             counts(&name, bytes).then(|| self.session.charge_prepared(bytes)).transpose()?;
         let promise = Promise::default();
-        self.prepared.insert(name, Prepared { statement, parameters, promise, bytes, _charge });
+        let are_declared = parameters.iter().map(|it| *it != Type::UNKNOWN).collect();
+        self.prepared.insert(
+            name,
+            Prepared { statement, parameters, are_declared, promise, bytes, _charge },
+        );
         self.outbox.push(ParseComplete::new());
         Ok(())
     }
@@ -129,7 +135,7 @@ impl Connection {
             && types.iter().zip(&formats).any(|it| it == (&Type::UNKNOWN, &Format::Binary))
         {
             self.session.begin_statement();
-            describe(&self.session, statement, &mut types).await?;
+            describe(&self.session, statement, &mut types, &prepared.are_declared).await?;
             // PostgreSQL has an `integer` in some places where we have a `bigint`.
             for (at, own) in types.iter_mut().enumerate().filter(|(_, own)| **own == Type::INT8) {
                 let is_short = bind.parameters[at].as_ref().is_some_and(|it| it.len() == 4);
@@ -138,9 +144,10 @@ impl Connection {
                 }
             }
         }
-        let values: Vec<Parameter> = (types.iter().zip(formats).zip(&bind.parameters))
+        let mut values: Vec<Parameter> = (types.iter().zip(formats).zip(&bind.parameters))
             .map(|((of, format), bytes)| parameters::decode(of, format, bytes.as_deref()))
             .collect::<Result<_>>()?;
+        keep_open(&mut values, &prepared.are_declared);
         let statement = prepared.statement.clone();
         statement.iter().try_for_each(|statement| self.session.check_usable(Some(statement)))?;
         let name = bind.portal_name.unwrap_or_default();
@@ -197,7 +204,7 @@ impl Connection {
         let columns = match &prepared.statement {
             Some(statement) => {
                 let (session, types) = (&self.session, &mut prepared.parameters);
-                describe(session, statement, types).await?
+                describe(session, statement, types, &prepared.are_declared).await?
             }
             None => None,
         };
@@ -354,16 +361,26 @@ fn counts(name: &str, bytes: usize) -> bool {
     !name.is_empty() || bytes > SMALL_MESSAGE_BYTES
 }
 
+/// A parameter that was only described as `text` still takes the type of the text that it meets.
+fn keep_open(parameters: &mut [Parameter], are_declared: &[bool]) {
+    for (parameter, _) in parameters.iter_mut().zip(are_declared).filter(|it| !it.1) {
+        parameter.text_type.take_if(|it| *it == pivotwell_dialect::BaseType::Text);
+    }
+}
+
 /// Gives the parameters that have no type theirs, and returns the columns.
 async fn describe(
     session: &Session,
     statement: &Statement,
     types: &mut [Type],
+    are_declared: &[bool],
 ) -> Result<Option<SchemaRef>> {
-    let description = session.describe(statement, types.iter().map(arrow_type).collect()).await?;
+    let mut nulls: Vec<_> = types.iter().map(declared_parameter).collect();
+    keep_open(&mut nulls, are_declared);
+    let description = session.describe(statement, nulls).await?;
     for (own, inferred) in types.iter_mut().zip(&description.parameters) {
         if *own == Type::UNKNOWN {
-            *own = postgres_type(inferred);
+            *own = inferred_type(inferred);
         }
     }
     Ok(description.columns)

@@ -5,7 +5,9 @@ use pgwire::api::Type;
 use pivotwell_calendar::{Zone, is_infinite, print};
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::types::{EPOCH_DAYS, Format, MICROS_PER_DAY, array_element, arrow_type, type_size};
+use super::types::{
+    EPOCH_DAYS, Format, MICROS_PER_DAY, array_element, declared_parameter, type_size,
+};
 use super::wire::check_text;
 use super::{numeric, text};
 use pivotwell_coordinator::session::{Parameter, Value};
@@ -30,7 +32,7 @@ pub fn decode(postgres: &Type, format: Format, bytes: Option<&[u8]>) -> Result<P
         let message = format!("a parameter is not a valid value of type {postgres}");
         Error::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
     })?;
-    Ok(Parameter { data_type: arrow_type(postgres), value })
+    Ok(Parameter { value, ..declared_parameter(postgres) })
 }
 
 fn from_text(postgres: &Type, text: &str) -> Option<Value> {

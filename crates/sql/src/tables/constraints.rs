@@ -8,8 +8,8 @@ use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, ident, lit};
 use datafusion::sql::sqlparser::ast::{
-    self, CharacterLength, ColumnOption, ConstraintCharacteristics, CreateTable, IndexColumn,
-    NullsDistinctOption, TableConstraint,
+    self, ColumnOption, ConstraintCharacteristics, CreateTable, IndexColumn, NullsDistinctOption,
+    TableConstraint,
 };
 use itertools::Itertools;
 use pivotwell_dialect::{CHECK_UNIQUE, folded};
@@ -86,19 +86,6 @@ fn check_foreign(key: &ast::ForeignKeyConstraint) -> Result<()> {
 /// To defer a check would change nothing, since no later statement can remove a row.
 fn is_enforced(characteristics: &Option<ConstraintCharacteristics>) -> bool {
     characteristics.is_none_or(|it| it.enforced != Some(false))
-}
-
-pub fn length(data_type: &ast::DataType) -> Option<u32> {
-    use ast::DataType::{Char, CharVarying, Character, CharacterVarying, Varchar};
-    match data_type {
-        Char(None) | Character(None) => Some(1),
-        Char(it) | Character(it) | Varchar(it) | CharVarying(it) | CharacterVarying(it) => match it
-        {
-            Some(CharacterLength::IntegerLength { length, .. }) => u32::try_from(*length).ok(),
-            _ => None,
-        },
-        _ => None,
-    }
 }
 
 /// `rows`, which fail if a value of `key` is twice among them, or is also among the `existing` rows.

@@ -3,14 +3,13 @@
 
 use std::sync::Arc;
 
-use super::declared::Declared;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::logical_expr::{CreateExternalTable, DdlStatement, LogicalPlan};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{ColumnDef, ColumnOption};
 use itertools::Itertools;
-use pivotwell_catalog::{Rounding, Statistics, TableDefinition};
-use pivotwell_dialect::{PROVISIONAL_NUMERIC, STATED_SCALE, folded, padded, plan};
+use pivotwell_catalog::{Statistics, TableDefinition};
+use pivotwell_dialect::{BaseType, PROVISIONAL_NUMERIC, SqlType, folded, plan};
 use pivotwell_formats::scan::Rules;
 use pivotwell_protocol::{Bytes, Error, File, Format, Result, Rows, SqlState};
 
@@ -19,7 +18,7 @@ use super::footer::{self, Density, Footer};
 use super::listing::Lister;
 use super::options::Options;
 use super::search::Search;
-use super::{Tables, constraints, csv, hive, iceberg, schema};
+use super::{Tables, csv, hive, iceberg, schema};
 use crate::statistics;
 
 /// Of a table with more files, the columns are those of the newest and of a sample of the rest.
@@ -97,17 +96,17 @@ fn with_rules(table: &TableDefinition, written: &[ColumnDef]) -> SchemaRef {
     let is_partition = |name: &String| matches!(&table.format, Format::Parquet { partitions } if partitions.contains(name));
     let fields = table.schema.fields().iter().map(|field| {
         let column = written.iter().find(|it| folded(&it.name) == *field.name());
-        let mut field = Field::clone(field);
-        if column.is_some_and(|it| Declared::as_type(&it.data_type).rounding != Rounding::Never)
-            && *field.data_type() == PROVISIONAL_NUMERIC
-        {
-            field.metadata_mut().insert(STATED_SCALE.into(), String::new());
-        }
+        // A scan holds texts to their lengths, and tells a declared `numeric(38, 20)` from a plain one.
+        let declared = column.and_then(|it| SqlType::written(&it.data_type)).filter(|it| {
+            (it.base == BaseType::Varchar || it.length().is_some()) && field.data_type().is_string()
+                || *field.data_type() == PROVISIONAL_NUMERIC
+        });
+        let field = declared.into_iter().fold(Field::clone(field), |field, it| it.mark(field));
         let rules = match column {
             Some(column) => Rules {
                 is_required: column.options.iter().any(|it| it.option == ColumnOption::NotNull),
-                length: constraints::length(&column.data_type),
-                is_padded: Declared::as_type(&column.data_type).is_padded,
+                length: declared.and_then(SqlType::length),
+                is_padded: declared.is_some_and(|it| it.base == BaseType::Char),
                 ..Rules::default()
             },
             None => Rules {
@@ -116,8 +115,7 @@ fn with_rules(table: &TableDefinition, written: &[ColumnDef]) -> SchemaRef {
                 ..Rules::default()
             },
         };
-        let width = rules.length.filter(|_| rules.is_padded);
-        rules.on(&width.into_iter().fold(field, padded))
+        rules.on(&field)
     });
     Arc::new(Schema::new(fields.collect_vec()))
 }

@@ -10,14 +10,16 @@ use datafusion::sql::sqlparser::ast::{
     self, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, SqlOption,
 };
 use pivotwell_catalog::{ColumnRule, Constraints, Layout, Rounding, TableDefinition};
-use pivotwell_dialect::{Kind, folded, padded, padded_width};
+use pivotwell_dialect::{
+    BaseType, Modifier, SqlType, declared_types, folded, has_dimensions, padded_width,
+    with_dimensions,
+};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::ddl::{count, parse_name};
-use super::declared::{Declared, Layouts};
 use super::defaults::Written;
 use super::schema::column_type;
-use pivotwell_dialect::plain_numeric;
+use pivotwell_dialect::{holds_plain_numeric, plain_numeric};
 
 const DEFAULT_COPIES: usize = 2;
 
@@ -27,7 +29,7 @@ pub struct Creation {
     pub replace: bool,
     pub copies: usize,
     /// Those that the statement lists, if it does.
-    columns: Vec<(String, ColumnRule, Declared)>,
+    columns: Vec<(String, ColumnRule)>,
     keys: Vec<Vec<usize>>,
     origin: String,
 }
@@ -51,7 +53,7 @@ impl Creation {
         let columns = create.columns.iter().enumerate().map(|(position, column)| {
             let (name, mut rule) = (folded(&column.name), rule(column, &mut written)?);
             rule.required |= primary_key.contains(&position);
-            Ok((name, rule, Declared::as_type(&column.data_type)))
+            Ok((name, rule))
         });
         let creation = Self {
             name: parse_name(&create.name)?,
@@ -74,7 +76,7 @@ impl Creation {
 
     /// A query with these columns. Planning it also checks their defaults.
     fn no_rows(&self, columns: &[ColumnDef]) -> Result<Box<ast::Query>> {
-        let values = columns.iter().zip(&self.columns).map(|(column, (_, rule, _))| {
+        let values = columns.iter().zip(&self.columns).map(|(column, (_, rule))| {
             format!("CAST(({}) AS {})", rule.default.as_deref().unwrap_or("NULL"), column.data_type)
         });
         query(&format!("SELECT {}", values.collect::<Vec<_>>().join(", ")))
@@ -85,49 +87,67 @@ impl Creation {
         &self,
         query: &LogicalPlan,
         columns: &Schema,
-        layouts: &Layouts,
     ) -> Result<(TableDefinition, Layout)> {
         let (mut fields, mut rules) = (Vec::new(), Vec::new());
         let mut constraints = Constraints { keys: self.keys.clone(), ..Constraints::default() };
         constraints.conversions.zone = Some(self.origin.clone());
-        for (position, field) in columns.fields().iter().enumerate() {
-            let (name, rule, declared) = self.columns.get(position).cloned().unwrap_or_else(|| {
-                let declared = Declared::by_query(query, position, layouts);
-                (field.name().clone(), ColumnRule::default(), declared)
-            });
+        let types = columns.fields().iter().zip(declared_types(query));
+        for (position, (field, declared)) in types.enumerate() {
+            let listed = self.columns.get(position).cloned();
+            let (name, rule) =
+                listed.unwrap_or_else(|| (field.name().clone(), ColumnRule::default()));
             if fields.iter().any(|earlier: &Field| *earlier.name() == name) {
                 return Err(Error::duplicate_column(&name));
             }
-            let (stored, rounding) = match stored_type(&name, field.data_type())? {
-                computed if declared.rounding == Rounding::Never => {
-                    (at_full_precision(&computed), Rounding::ByType)
-                }
-                stated
-                    if stated.is_decimal() || stated.is_temporal() || stated == plain_numeric() =>
-                {
-                    (stated, declared.rounding)
-                }
-                other => (other, Rounding::ByType),
+            if declared.base == BaseType::ZonedTime {
+                return Err(Error::unsupported("storing a time with time zone")
+                    .with_hint("Store now(), or cast it to time or text."));
+            }
+            let stored = stored_type(&name, field.data_type())?;
+            let declared = as_enforced(declared, field);
+            let stored = match declared.modifier {
+                Modifier::None => at_full_precision(&stored),
+                _ => stored,
             };
-            let mut stored = declared.mark(Field::new(&name, stored, true));
-            if padded_width(field).is_some() && padded_width(&stored).is_none() {
-                stored = padded(stored, 0);
-            }
-            match Kind::of(query.schema().field(position)) {
-                Some(Kind::ZonedTime) => {
-                    return Err(Error::unsupported("storing a time with time zone")
-                        .with_hint("Store now(), or cast it to time or text."));
-                }
-                Some(kind) => stored = kind.mark(stored),
-                None => {}
-            }
-            fields.push(stored);
-            constraints.lengths.push(declared.length);
-            constraints.conversions.roundings.push(rounding);
+            constraints.lengths.push(declared.length().filter(|_| declared.base.is_text()));
+            constraints.conversions.roundings.push(rounding(declared, &stored));
+            let stored = declared.mark(Field::new(&name, stored, true));
+            let is_array = has_dimensions(query.schema().field(position));
+            fields.push(if is_array { with_dimensions(stored) } else { stored });
             rules.push(rule);
         }
         let definition = TableDefinition::stored(self.name.clone(), Arc::new(Schema::new(fields)));
         Ok((definition, Layout { copies: self.copies, rules, constraints }))
+    }
+}
+
+/// The type that a stored column is held to, if its values come in this `field`.
+fn as_enforced(declared: SqlType, field: &Field) -> SqlType {
+    let held = field.data_type();
+    let is_array = held.is_nested() && *held != plain_numeric();
+    match declared.base {
+        BaseType::Unknown => BaseType::Text.into(),
+        // Its values have their own spaces, or another width.
+        BaseType::Char if padded_width(field) != declared.padded_width() => BaseType::Char.into(),
+        // No write checks the length of an array's items, or rounds them beyond what their Arrow type does.
+        base if is_array && (base.is_text() || rounding(declared, held) != Rounding::ByType) => {
+            base.into()
+        }
+        _ => declared,
+    }
+}
+
+fn rounding(declared: SqlType, stored: &DataType) -> Rounding {
+    match (declared.base, declared.modifier) {
+        (_, Modifier::Digits { precision, scale }) if holds_plain_numeric(stored) => {
+            Rounding::Within { precision, scale }
+        }
+        // A negative scale is stored as 0.
+        (_, Modifier::Digits { scale: scale @ ..0, .. }) => Rounding::To(scale as i8),
+        (BaseType::Time | BaseType::Interval, Modifier::Length(decimals)) => {
+            Rounding::To(decimals as i8)
+        }
+        _ => Rounding::ByType,
     }
 }
 

@@ -14,12 +14,12 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
 use pivotwell_catalog::{Layout, Rounding, Table, TableDefinition};
+use pivotwell_dialect::{BaseType, Json, SqlType, cut_to};
 use pivotwell_dialect::{
     FIT_DIGITS, FIT_LENGTH, FIT_SCALE, PROVISIONAL, SCHEMA, TO_CHARACTER, folded, is_plain_numeric,
     padded_width, printed, provisional_type, quote_identifier, rounded_time, to_error,
     written_cast, written_in,
 };
-use pivotwell_dialect::{Json, Kind};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::creation::query;
@@ -289,9 +289,11 @@ impl Insertion {
                 let value = if is_alike { value } else { cast(value, wanted.clone()) };
                 TO_CHARACTER.call(vec![value, lit(0_i64)])
             }
-            _ if let Some(kind @ (Kind::Name | Kind::Byte)) = Kind::of(self.field(position)) => {
+            _ if let base @ (BaseType::Name | BaseType::Byte) =
+                SqlType::of(self.field(position)).base =>
+            {
                 let texts = written_cast(value, wanted.clone());
-                cast(kind.convert(texts, wanted.is_nested()), wanted.clone())
+                cast(cut_to(base, texts, wanted.is_nested()), wanted.clone())
             }
             Rounding::To(decimals) if wanted.is_temporal() => {
                 rounded_time(cast(value, wanted.clone()), decimals).map_err(to_error)?

@@ -57,7 +57,8 @@ struct Binder<'a> {
 impl Binder<'_> {
     fn bind(&self, window: &mut WindowSpec) -> Result<()> {
         for offset in window.window_frame.iter_mut().flat_map(offsets) {
-            let Some(Parameter { data_type, value }) = parameter(bare(offset), self.parameters)?
+            let Some(Parameter { data_type, value, .. }) =
+                parameter(bare(offset), self.parameters)?
             else {
                 continue;
             };

@@ -13,13 +13,13 @@ use datafusion::sql::sqlparser::ast::{
     self, Expr, FunctionArg, FunctionArgExpr, SelectItem, SetExpr, VisitorMut,
 };
 use itertools::Itertools;
-use pivotwell_dialect::{ParameterTypes, call};
+use pivotwell_dialect::{BaseType, ParameterTypes, call};
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::{VisitMut, visit_expressions};
 
 use super::{
-    Parameter, Purpose, Value, cast, escape_of, frames, index, literal, parameter, placeholder,
-    plain_type, rewrite, sql_type,
+    Parameter, Purpose, Value, cast, escape_of, frames, index, parameter, placeholder, plain_type,
+    rewrite, sql_type,
 };
 
 /// One placeholder in the text.
@@ -105,10 +105,9 @@ fn with_open_uses(
 ) -> Result<(Box<ast::Query>, Uses)> {
     frames::bind(&mut query, parameters, Purpose::Typing)?;
     rewrite(&mut query, |expr| {
-        if let Some(Parameter { data_type: Some(declared), value }) = parameter(expr, parameters)? {
-            let has_no_literal = matches!(value, Value::JustAbove(_));
-            let value = if has_no_literal { &Value::Null } else { value };
-            *expr = literal(value, Some(declared))?;
+        if let Some(bound) = parameter(expr, parameters)?.filter(|it| it.data_type.is_some()) {
+            let has_no_literal = matches!(bound.value, Value::JustAbove(_));
+            *expr = if has_no_literal { bound.as_null().literal()? } else { bound.literal()? };
         }
         Ok(())
     })?;
@@ -229,7 +228,12 @@ fn settle(
         }
     };
     let (stored, computed): (Vec<_>, Vec<_>) = uses.iter().partition(|it| it.stored_as.is_some());
-    parameter.data_type = parameter.data_type.take().or(computed.into_iter().find_map(demanded));
+    if parameter.data_type.is_none()
+        && let Some((first, own)) = computed.into_iter().find_map(|it| Some((it, demanded(it)?)))
+    {
+        parameter.data_type = Some(own);
+        parameter.text_type = found.characters.contains(&first.name).then_some(BaseType::Char);
+    }
     if let Some(known) = &parameter.data_type {
         return Ok(known.clone());
     }

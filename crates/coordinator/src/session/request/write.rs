@@ -1,6 +1,6 @@
 //! From the text of `CREATE TABLE`, `INSERT` or `COPY … FROM` to the query that writes its files.
 
-use arrow::datatypes::{DataType, Fields};
+use arrow::datatypes::Fields;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{LogicalPlan, Projection};
 use datafusion::sql::parser::Statement as Parsed;
@@ -17,7 +17,7 @@ use pivotwell_sql::tables::{Creation, Insertion, Source};
 use super::{Planned, Request};
 use crate::session::copy_files::Load;
 use crate::session::jobs::SentWrite;
-use crate::session::parameters;
+use crate::session::parameters::{self, Parameter};
 use crate::session::statement::{Command, as_statement};
 
 enum Kind {
@@ -27,7 +27,7 @@ enum Kind {
 
 impl Request {
     /// The types of its parameters.
-    pub async fn describe_write(mut self) -> Result<Vec<DataType>> {
+    pub async fn describe_write(mut self) -> Result<Vec<Parameter>> {
         let query = match self.kind()? {
             Kind::Create(_, Source::Listed { columns, rows }) => rows.unwrap_or(columns),
             Kind::Create(_, Source::Query(query)) => query,
@@ -90,14 +90,7 @@ impl Request {
         let pinned = self.pin_query(query.clone()).await?;
         let (state, written) = self.bind(pinned).await?;
         let Planned { state, plan, schema } = self.optimize(state, written.clone())?;
-        let layouts = |name: &str| {
-            let (table, layout) = self.host.tables.stored_table(name).ok()?;
-            Some((
-                layout,
-                table.definition.schema.fields().iter().map(|it| it.name().clone()).collect(),
-            ))
-        };
-        let (definition, layout) = creation.define(&written, &schema, &layouts)?;
+        let (definition, layout) = creation.define(&written, &schema)?;
         let rows = match source {
             Source::Query(_) => {
                 let plan = match as_stored(written, definition.schema.fields())? {

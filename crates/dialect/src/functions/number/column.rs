@@ -26,8 +26,6 @@ use crate::functions::conversion::cast;
 /// Exports have it too, and so do the files of earlier versions. So a scan makes it a plain `numeric`, unless
 /// its column was declared so.
 pub const PROVISIONAL_NUMERIC: DataType = DataType::Decimal128(38, 20);
-/// In the metadata of such a column. The catalog notes it for stored tables.
-pub const STATED_SCALE: &str = "pivotwell:stated_scale";
 
 const NAME: &str = "__numeric";
 static FIELDS: LazyLock<Fields> =
