@@ -4,7 +4,6 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster
-from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, both_refuse, cases, ours, outcome, referee, servers
 
 __all__ = ["agree", "both_refuse", "ours", "referee", "servers"]
@@ -743,7 +742,6 @@ def test_q133_a_parameter_stays_a_varchar(agree):
         EXECUTE p ('a ')""")
 
 
-@known_issue("where scales meet, the client gets the same number with other trailing zeros")
 def test_q134_a_number_reaches_the_client_with_its_own_zeros(referee, ours):
     sql = "SELECT unnest(ARRAY[id::numeric(5, 2), 1.5]) FROM u ORDER BY 1"
     assert repr(outcome(ours, sql)) == repr(outcome(referee, sql))

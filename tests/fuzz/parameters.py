@@ -21,7 +21,7 @@ from tests.fuzz.expressions.run import Servers, servers
 from tests.fuzz.expressions.values import KINDS
 
 #: A driver that is told one of these takes the same values as for the other.
-_ALIKE = {"int2": "int8", "int4": "int8", "varchar": "text", "bpchar": "text", "name": "text"}
+_ALIKE = {"int2": "int8", "int4": "int8", "varchar": "text", "name": "text"}
 
 
 class Engines:

@@ -86,6 +86,8 @@ pub struct Session {
     latest_query: LatestQuery,
     /// A statement has changed something beyond the session, or may have.
     has_effects: bool,
+    /// Its client gets rows as Arrow columns, and not value by value.
+    pub sends_arrow: bool,
     variables: Variables,
     /// What `RESET` goes back to.
     at_startup: Variables,
@@ -169,6 +171,7 @@ impl Session {
             interrupt,
             latest_query,
             has_effects: false,
+            sends_arrow: false,
             variables,
             at_startup,
             options: HashSet::new(),

@@ -17,6 +17,15 @@ use crate::{collecting, grouping, guards, picking, pushdown, subquery, to_error,
 /// The result has no subquery, `DISTINCT` or null-aware join. Its joins are in the written order,
 /// with their keys extracted and every predicate pushed down. Unused columns are left in.
 pub fn optimize(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
+    optimize_for_client(state, plan, false)
+}
+
+/// The same. With `shows_zeros`, each `numeric` of the outermost select list keeps its own trailing zeros.
+pub fn optimize_for_client(
+    state: &SessionState,
+    plan: LogicalPlan,
+    shows_zeros: bool,
+) -> Result<LogicalPlan> {
     let mut hidden = vec![];
     let _ = plan.apply_with_subqueries_dyn(&mut |node| {
         if hidden_view(node).is_none() {
@@ -26,8 +35,8 @@ pub fn optimize(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> 
         Ok(TreeNodeRecursion::Jump)
     });
     // An error is the reader's own only if no hidden view has one by itself.
-    run_passes(state, plan).map_err(|error| {
-        let of_view = hidden.into_iter().find_map(|view| run_passes(state, view).err());
+    run_passes(state, plan, shows_zeros).map_err(|error| {
+        let of_view = hidden.into_iter().find_map(|view| run_passes(state, view, false).err());
         of_view.map_or(error, |error| conceal(error, None))
     })
 }
@@ -36,7 +45,7 @@ pub fn optimize(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> 
 pub(crate) fn typed(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
     let simplifier =
         Simplifier::new(state.config_options().clone(), zone_of(state), times_of(state));
-    with_deep_stack(|| typing::resolve(plan, &simplifier)).map_err(to_error)
+    with_deep_stack(|| typing::resolve(plan, &simplifier, false)).map_err(to_error)
 }
 
 /// The types that the places of a plan's placeholders call for.
@@ -46,11 +55,11 @@ pub fn parameter_types(state: &SessionState, plan: LogicalPlan) -> typing::Param
     with_deep_stack(|| typing::of_parameters(plan, &simplifier))
 }
 
-fn run_passes(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
+fn run_passes(state: &SessionState, plan: LogicalPlan, shows_zeros: bool) -> Result<LogicalPlan> {
     let simplifier =
         Simplifier::new(state.config_options().clone(), zone_of(state), times_of(state));
     let plan = with_deep_stack(|| {
-        typing::resolve(plan, &simplifier)
+        typing::resolve(plan, &simplifier, shows_zeros)
             .and_then(typing::keep_order)
             .and_then(guards::guard_subqueries)
             .and_then(subquery::unnest)

@@ -18,6 +18,7 @@ mod order;
 mod parameters;
 mod recursion;
 mod sets;
+mod shown;
 mod text;
 mod text_types;
 mod time;
@@ -34,7 +35,8 @@ use datafusion::common::{
 };
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
-    Distinct, Expr, ExprSchemable, Join, Limit, LogicalPlan, Operator, Subquery, binary_expr, lit,
+    Distinct, Expr, ExprSchemable, Join, Limit, LogicalPlan, Operator, Projection, Subquery,
+    binary_expr, lit,
 };
 use pivotwell_protocol::SqlState;
 use pivotwell_visit::TreeNode;
@@ -62,10 +64,17 @@ use crate::subquery::{is_outer, is_subquery, may_be_lateral};
 use crate::views::plan_behind;
 use crate::with::{computed_once, may_be_correlated};
 
-pub fn resolve(plan: LogicalPlan, simplifier: &Simplifier) -> Result<LogicalPlan> {
-    let (keeps_zeros, keeps_text_types) = (zeros::can_show(&plan), text_types::can_differ(&plan));
+/// `shows_zeros` says that the client prints each `numeric` of the result with its own trailing zeros.
+pub fn resolve(
+    plan: LogicalPlan,
+    simplifier: &Simplifier,
+    shows_zeros: bool,
+) -> Result<LogicalPlan> {
+    let keeps_zeros = zeros::can_show(&plan) || shows_zeros && shown::reads_no_table(&plan);
+    let keeps_text_types = text_types::can_differ(&plan);
     let mut typing = Typing { keeps_zeros, keeps_text_types, ..Typing::new(simplifier) };
-    typing.plan(plan).and_then(read_instants)
+    let typed = if shows_zeros && !keeps_zeros { typing.shown(plan) } else { typing.plan(plan) };
+    typed.and_then(read_instants)
 }
 
 /// As far as the plan can be typed without their values.
@@ -172,6 +181,8 @@ struct Typing<'a> {
     parameters: Option<ParameterTypes>,
     /// Whether `numeric`s of different scales each keep their own where they meet in a column.
     keeps_zeros: bool,
+    /// Whether the node at hand belongs to the [outermost select list](shown), where they do so too.
+    is_shown: bool,
     /// Whether computed texts are marked with their types. See [`text_types::can_differ`].
     keeps_text_types: bool,
 }
@@ -184,16 +195,38 @@ impl<'a> Typing<'a> {
             simplifier,
             parameters: None,
             keeps_zeros: false,
+            is_shown: false,
             keeps_text_types: true,
         }
     }
 
     fn keeps(&self) -> sets::Keeps {
-        sets::Keeps { zeros: self.keeps_zeros, text_types: self.keeps_text_types }
+        sets::Keeps { zeros: self.keeps_zeros || self.is_shown, text_types: self.keeps_text_types }
+    }
+
+    /// Types a query whose outermost select list keeps its zeros.
+    fn shown(&mut self, query: LogicalPlan) -> Result<LogicalPlan> {
+        let Some((first_rows, items)) = shown::split_at_limit(&query)? else {
+            self.is_shown = true;
+            return self.plan(query);
+        };
+        let rows = self.plan(first_rows)?;
+        let Some(items) = items else { return Ok(rows) };
+        self.is_shown = true;
+        let select = Projection::try_new_with_schema(items, rows.into(), query.schema().clone())?;
+        self.exprs(LogicalPlan::Projection(select))
     }
 
     #[recursive::recursive]
     fn plan(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let was_shown = self.is_shown;
+        self.is_shown &= shown::is_of_select_list(&plan);
+        let typed = self.node(plan);
+        self.is_shown = was_shown;
+        typed
+    }
+
+    fn node(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let plan = match plan {
             LogicalPlan::Join(join) => self.join_inputs(join)?,
             LogicalPlan::Subquery(lateral) => {
@@ -300,7 +333,9 @@ impl<'a> Typing<'a> {
         let enclosing = self.scopes.len();
         self.scopes.extend(scope.cloned());
         self.subqueries += 1;
+        let was_shown = std::mem::take(&mut self.is_shown);
         let plan = self.plan(take(subquery.subquery))?;
+        self.is_shown = was_shown;
         self.subqueries -= 1;
         self.scopes.truncate(enclosing);
         Ok(Subquery { subquery: Arc::new(plan), outer_ref_columns: vec![], ..subquery })
@@ -418,7 +453,7 @@ impl<'a> Typing<'a> {
                 {
                     self.check_offset(call, schema)?;
                 }
-                if self.keeps_zeros {
+                if self.keeps().zeros {
                     zeros::keep_in_choice(&mut other, schema)?;
                 }
                 let (typed, own) = text::with_characters(other, schema, |it| {

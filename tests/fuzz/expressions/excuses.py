@@ -44,6 +44,10 @@ class Case:
 
 
 def _trailing_zeros(case: Case) -> bool:
+    """Only below the outermost select list."""
+    if case.form.role in ("scalar", "set") and not re.search(r"\bSELECT\b", case.sql):
+        return False
+
     def trimmed(text: str) -> str:
         return re.sub(r"(\.\d*[1-9])0+\b|\.0+\b", lambda zeros: zeros[1] or "", text)
 
@@ -110,11 +114,9 @@ def _harmless_extension(case: Case) -> bool:
 
 
 def _text_types(case: Case) -> bool:
-    """Only the name of the type differs, or the spaces that pad a `char`."""
-    ours, theirs = case.ours, case.theirs
-    if theirs.type == "bpchar" and ours.type == "text":
-        return ours.rows == tuple(row and row.rstrip(" ") for row in theirs.rows)
-    return ours.rows == theirs.rows and (theirs.type or "").replace("varchar", "text") == ours.type
+    """Only the name of the type differs."""
+    shown = re.sub(r"^(varchar|name)\b|^bpchar(?=\[)", "text", case.theirs.type or "")
+    return case.ours.rows == case.theirs.rows and shown == case.ours.type
 
 
 def _lists_of_lists(case: Case) -> bool:
@@ -219,7 +221,7 @@ EXCUSES: dict[str, Callable[[Case], bool]] = {
     "`cbrt` is correctly rounded": _cube_root,
     "also take booleans, bytes and UUIDs": _harmless_extension,
     "Of two zeros": _equal_zeros,
-    "`varchar` and `char(n)` are `text`": _text_types,
+    "reach the client as `text`": _text_types,
     "`1` and `1.0` in `jsonb`": _equal_documents,
     "Some calls work that PostgreSQL lacks": _more_overloads,
     "only where that string is read": _unread_nul,

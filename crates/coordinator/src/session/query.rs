@@ -13,7 +13,7 @@ use super::jobs::Inputs;
 use super::pg_catalog::Viewer;
 use super::planning::{LateRecord, Planning};
 use super::statement::Place;
-use super::{Answer, Parameter, Session, Statement};
+use super::{Answer, ArrowNumeric, Parameter, Session, Statement};
 
 pub const PLAN_COLUMN: &str = "QUERY PLAN";
 
@@ -56,7 +56,8 @@ impl Session {
         statement: &Statement,
         parameters: Vec<Parameter>,
     ) -> Result<(Vec<Parameter>, SchemaRef)> {
-        let described = self.interrupt.guard(self.request(statement, parameters).describe()).await;
+        let described =
+            self.interrupt.guard(self.request_for_client(statement, parameters).describe()).await;
         if let Err(error) = &described
             && let Some(record) = self.record(statement, &statement.text, false).await?
         {
@@ -77,7 +78,11 @@ impl Session {
         };
         let text = match analysis {
             Some(analysis) => analysis,
-            None => self.interrupt.guard(self.request(statement, parameters).explain()).await?,
+            None => {
+                self.interrupt
+                    .guard(self.request_for_client(statement, parameters).explain())
+                    .await?
+            }
         };
         let lines = text.lines().map(String::from).collect();
         Ok(Answer::of_text("EXPLAIN", vec![(PLAN_COLUMN, lines)]))
@@ -117,7 +122,8 @@ impl Session {
             self.engine.peers.check_fitness()?;
         }
         let record = self.record(statement, text, recoverable).await?;
-        let (request, late) = (self.request(statement, parameters), LateRecord::default());
+        let (request, late) =
+            (self.request_for_client(statement, parameters), LateRecord::default());
         let starting = async {
             match &record {
                 Some(record) => record.owned.until_cancelled(request.submit(record.id)).await,
@@ -162,6 +168,22 @@ impl Session {
     }
 
     pub(super) fn request(&self, statement: &Statement, parameters: Vec<Parameter>) -> Planning {
+        self.request_showing(statement, parameters, false)
+    }
+
+    /// An Arrow column has one scale, so its client gains nothing from plain `numeric`s unless it takes their text.
+    fn request_for_client(&self, statement: &Statement, parameters: Vec<Parameter>) -> Planning {
+        let shows_zeros =
+            !self.sends_arrow || matches!(self.variables.arrow_numeric, ArrowNumeric::Exact);
+        self.request_showing(statement, parameters, shows_zeros)
+    }
+
+    pub(super) fn request_showing(
+        &self,
+        statement: &Statement,
+        parameters: Vec<Parameter>,
+        shows_zeros: bool,
+    ) -> Planning {
         let prepared =
             self.prepared.iter().map(|(name, (it, _))| (name.clone(), it.query.text.clone()));
         let viewer = Viewer {
@@ -170,6 +192,7 @@ impl Session {
             variables: self.variables.clone(),
             cursors: self.cursors.keys().cloned().collect(),
             times: self.start_times(),
+            shows_zeros,
             promised_views: self.snapshot().map(|snapshot| snapshot.views()),
             assignments: Arc::default(),
         };

@@ -320,7 +320,10 @@ impl Request {
         dialect::set_time_zone(&mut state, self.viewer.variables.time_zone());
         dialect::set_start_times(&mut state, self.viewer.times);
         let (names, written) = (dialect::column_names(&plan), plan.schema().clone());
-        let plan = dialect::in_time_zone(&state, dialect::optimize(&state, plan)?)?;
+        let plan = dialect::in_time_zone(
+            &state,
+            dialect::optimize_for_client(&state, plan, self.viewer.shows_zeros)?,
+        )?;
         let fields = plan.schema().fields().iter().zip(names);
         let fields = fields.map(|(field, name)| (**field).clone().with_name(name));
         let fields =

@@ -2,7 +2,7 @@
 //!
 //! So where several scales meet, as in `coalesce(price, 0)`, only a plain `numeric` keeps them apart. That is
 //! slower, and as long as a number stays a number it is the same value. So it is done only in a statement that
-//! makes text of a number, or stores one as a plain `numeric`.
+//! makes text of a number or stores one as a plain `numeric`, and in [the outermost select list](super::shown).
 
 use std::sync::Arc;
 
@@ -18,6 +18,10 @@ use super::sets::conform;
 use super::{input_schema, numbers};
 use crate::algebra::{mentions, take};
 use crate::functions::{digits_of, holds_plain_numeric, is_fraction, item_type, plain_numeric};
+
+/// The functions whose arguments meet in one type, and those in which an item meets an array.
+const MEETINGS: [&str; 5] = ["array_concat", "coalesce", "greatest", "least", "make_array"];
+const ITEM_MEETINGS: [&str; 3] = ["array_append", "array_prepend", "replace_items"];
 
 /// Whether a plan as written can show the trailing zeros of a value.
 pub fn can_show(plan: &LogicalPlan) -> bool {
@@ -134,6 +138,17 @@ pub fn keep_in(mut values: Vec<&mut Expr>, schema: &DFSchema) -> Result<()> {
     Ok(())
 }
 
+/// Whether [`keep_in_choice`] may change this node of a plan as written.
+pub fn chooses_among_numerics(part: &Expr, schema: &DFSchema) -> bool {
+    let is_choice = match part {
+        Expr::ScalarFunction(call) => {
+            [&MEETINGS[..], &ITEM_MEETINGS].concat().contains(&call.name())
+        }
+        other => matches!(other, Expr::Case(_)),
+    };
+    is_choice && has_operand(part, schema, may_be_numeric)
+}
+
 /// For a node whose operands are typed.
 pub fn keep_in_choice(choice: &mut Expr, schema: &DFSchema) -> Result<()> {
     let branches = match choice {
@@ -141,17 +156,10 @@ pub fn keep_in_choice(choice: &mut Expr, schema: &DFSchema) -> Result<()> {
             let results = case.when_then_expr.iter_mut().map(|(_, result)| &mut **result);
             results.chain(case.else_expr.as_deref_mut()).collect()
         }
-        Expr::ScalarFunction(call)
-            if matches!(
-                call.name(),
-                "array_concat" | "coalesce" | "greatest" | "least" | "make_array"
-            ) =>
-        {
+        Expr::ScalarFunction(call) if MEETINGS.contains(&call.name()) => {
             call.args.iter_mut().collect()
         }
-        Expr::ScalarFunction(call)
-            if matches!(call.name(), "array_append" | "array_prepend" | "replace_items") =>
-        {
+        Expr::ScalarFunction(call) if ITEM_MEETINGS.contains(&call.name()) => {
             let types =
                 call.args.iter().map(|it| it.get_type(schema)).collect::<Result<Vec<_>>>()?;
             let items: Vec<_> =

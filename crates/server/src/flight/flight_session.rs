@@ -87,6 +87,7 @@ impl FlightSession {
         let obeyed = at_startup.iter().filter(|(name, _)| !carried.has_setting(name));
         let headers = Mutex::new(obeyed.chain(&carried.headers).cloned().collect());
         let mut session = Session::new(engine.clone(), identity.clone(), at_startup)?;
+        session.sends_arrow = true;
         let id = carried.transaction.as_ref().map_or_else(rand::random, |(id, _)| *id);
         let record = Record::new(carried.clone()).into();
         carried.restore(&mut session)?;

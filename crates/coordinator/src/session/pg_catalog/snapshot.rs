@@ -34,6 +34,8 @@ pub struct Viewer {
     pub variables: Variables,
     pub cursors: Vec<String>,
     pub times: StartTimes,
+    /// Whether whoever gets the rows can show each `numeric` with its own trailing zeros.
+    pub shows_zeros: bool,
     /// What views must still be, in a transaction that is repeatable.
     pub promised_views: Option<Arc<Views>>,
     /// Where `set_config` leaves what the session is to do.
