@@ -2,7 +2,16 @@
 
 import pytest
 
-from tests.fuzz import bounds, conditions, exports, meetings, parameters, sessions, statements, windows
+from tests.fuzz import (
+    bounds,
+    conditions,
+    exports,
+    meetings,
+    parameters,
+    sessions,
+    statements,
+    windows,
+)
 from tests.fuzz.expressions.run import servers
 from tests.fuzz.rounds import FIRST_VOLATILE_SEED, play
 

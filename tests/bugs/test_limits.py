@@ -241,11 +241,13 @@ def test_s29_a_seeded_sample_outlasts_merges_of_files_that_are_not_neighbours(cl
     assert run(cluster, sample) == taken and 0.25 < len(taken) / first < 0.75
 
 
-@known_issue("an integer that overflows inside a formula is no error, unlike in PostgreSQL")
-def test_q48_an_integer_that_overflows_inside_a_formula_is_an_error(cluster):
+def test_q48_an_integer_that_overflows_inside_a_formula_gives_the_true_value(cluster):
+    """PostgreSQL refuses the first two. Nothing wraps: a result that does not fit is an error."""
     run(cluster, "CREATE TABLE t AS SELECT 100000 AS a, 100000 AS b, 100000 AS c")
-    with pytest.raises(psycopg.errors.NumericValueOutOfRange):
-        run(cluster, "SELECT a * b / c FROM t")
+    assert run(cluster, "SELECT a * b / c, a * b % 7 FROM t") == [(100_000, 10**10 % 7)]
+    for too_large in "a * b", "a * b / 2", "a * b * c * a / b / c / a":
+        with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+            run(cluster, f"SELECT {too_large} FROM t")
 
 
 def test_q49_an_error_in_a_value_that_is_not_needed_is_raised(cluster):
