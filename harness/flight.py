@@ -34,6 +34,7 @@ def query(sql: str) -> flight.FlightDescriptor:
     return flight.FlightDescriptor.for_command(command("CommandStatementQuery", body))
 
 
-def ticket(query_id: int, rows: int) -> bytes:
-    """For a query's answer after its first `rows` rows."""
-    return command("TicketStatementQuery", field(1, f"query/{query_id}/{rows}".encode()))
+def ticket(query_id: int, rows: int, checkpoint: int | None = None) -> bytes:
+    """For a query's answer after its first `rows` rows, the last of which had that checkpoint."""
+    handle = f"query/{query_id}/{rows}" + ("" if checkpoint is None else f"/{checkpoint}")
+    return command("TicketStatementQuery", field(1, handle.encode()))

@@ -18,6 +18,6 @@ with a gap is not taken over. The first ids of queries on a new timeline are ten
 statement in each save of a journal, one more round trip for a new connection, and the migration `timelines`.
 
 **What is left.** A server that claims a synchronous standby and fails over to another, or that hides its timeline,
-is believed. The history loses what the standby never got.
+is believed, which led to [p55](p55-a-takeover-from-half-a-journal.md). The history loses what the standby never got.
 
 **Second try.** A restore from a backup takes the catalog back as a failover does, and was not noticed. That is p38.

@@ -33,7 +33,8 @@ use pivotwell_formats::storage::Tails;
 use pivotwell_planner::query::Query;
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{
-    Bytes, Error, QueryId, Report, Result, Rows, Save, Settings, Term, Totals, UserLimits, WorkerId,
+    Bookmark, Bytes, Error, QueryId, Report, Result, Save, Settings, Term, Totals, UserLimits,
+    WorkerId,
 };
 use pivotwell_scheduler::{Elsewhere, Event, Limits, Liveness, Replayed, Scheduler, Wait};
 use pivotwell_sql::lower::Lowered;
@@ -151,7 +152,7 @@ impl Driver {
             lowered.schema,
             planner.clone(),
             outline,
-            Rows(0),
+            Bookmark::default(),
         );
         let event =
             Event::Submitted { query, user, planner: Box::new(planner), program, recoverable };
@@ -164,20 +165,26 @@ impl Driver {
     }
 
     /// Replays a journal on the caller's thread, and hands the query to the scheduler. `client` is
-    /// how many rows the client has, if it is here.
+    /// what the client has, if it is here.
     pub fn replay(
         &self,
         owned: Arc<Owned>,
         user: String,
         journal: &[bytes::Bytes],
-        client: Option<Rows>,
+        client: Option<Bookmark>,
     ) -> Result<RunningQuery> {
         let (origin, saves) = journal.split_first().ok_or_else(|| Error::internal("no journal"))?;
         let (origin, schema) = Origin::decode(origin)?;
         let outline = origin.outline.clone();
         let (planner, program) = origin.plan(&Ordering::default())?;
-        let replayed =
-            Replayed::new(owned.term, Box::new(planner.clone()), program, saves, client)?;
+        let replayed = Replayed::new(
+            owned.term,
+            rand::random(),
+            Box::new(planner.clone()),
+            program,
+            saves,
+            client,
+        )?;
         let recorded = self.catalog.query(owned.term.query)?.map(|record| record.totals.costs);
         let replayed = replayed.having_cost(recorded.unwrap_or_default());
         let from = client.unwrap_or_default();

@@ -59,7 +59,13 @@ pub fn most_peers(memory_budget: Bytes) -> usize {
 pub enum Order {
     /// `program` says what the query's column, expression and table ids mean. From now on, orders of
     /// earlier terms have no effect. A `recoverable` query can be taken over.
-    Open { term: Term, program: bytes::Bytes, recoverable: bool, payer: crate::Payer },
+    Open {
+        term: Term,
+        program: bytes::Bytes,
+        recoverable: bool,
+        payer: crate::Payer,
+        owners: crate::Owners,
+    },
     /// Replaces any earlier manifest of the same exchange, for the tasks that come after it.
     Seal { query: QueryId, manifest: Arc<Manifest> },
     /// The coordinator counts the slots. Where tasks outnumber them, the worker gives out turns.
@@ -153,6 +159,8 @@ pub enum Report {
     /// The query has a later owner. Comes before the ends of the attempts that this stops. It goes
     /// also to those that have not opened the query here, or have closed it.
     Taken(Term),
+    /// The term was refused, because its [`Owners`](crate::Owners) contradict those known here.
+    Forked(Term),
     /// The worker wants to leave. It obeys as before, until its stream is ended or its time is up.
     Draining,
 }

@@ -1,9 +1,11 @@
 //! Who owns a query. Each takeover begins an epoch, and whatever comes from an earlier one is
 //! refused, by the catalog and by the workers.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Adaptation, AttemptId, Error, QueryId, SqlState, Totals};
+use crate::{Adaptation, AttemptId, Error, QueryId, Rows, SqlState, Totals};
 
 /// Each epoch has attempt ids of its own, so no owner reuses one that another gave out.
 const ATTEMPT_BITS: u32 = 25;
@@ -32,6 +34,32 @@ impl Term {
     }
 }
 
+/// The random id that each later owner of a query drew, by its epoch, as far as one journal knows.
+///
+/// A catalog that loses a takeover gives its epoch out again, and with it the ids of attempts. The
+/// random ids let a worker notice that, before one owner's output is taken for another's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owners(pub BTreeMap<u32, u64>);
+
+impl Owners {
+    pub fn contradict(&self, other: &Self) -> bool {
+        self.0.iter().any(|(epoch, id)| other.0.get(epoch).is_some_and(|other| other != id))
+    }
+}
+
+/// A hash of a query's journal up to the end of one save. The default stands for the empty journal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint(pub u64);
+
+/// How much of an answer a client has.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Bookmark {
+    pub rows: Rows,
+    /// What came with the last of these rows. It says which rows they are, where a count says only
+    /// how many. A client need not send it.
+    pub checkpoint: Option<Checkpoint>,
+}
+
 /// What an owner adds to the catalog in one step, all or nothing. Adding it twice changes nothing.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Save {
@@ -54,6 +82,16 @@ impl Error {
 
     pub fn is_lost_rows(&self) -> bool {
         self.state == SqlState::SERIALIZATION_FAILURE && self.message.starts_with(LOST_ROWS)
+    }
+
+    /// The catalog was rolled back, or failed over to a standby that lagged, while the query ran.
+    pub fn journal_lost() -> Self {
+        Self::new(
+            SqlState::SERIALIZATION_FAILURE,
+            "the catalog has lost a part of the query's journal",
+        )
+        .with_detail("The rest of the answer could repeat or miss rows of those already delivered.")
+        .with_hint("Run the query again.")
     }
 
     /// Ends a term, and not its query.

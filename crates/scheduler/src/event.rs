@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use pivotwell_planner::Planner;
 use pivotwell_protocol::{
-    AttemptId, Error, ExchangeId, Failure, FileId, Holder, Order, QueryId, Report, Result, Rows,
-    Save, Totals, WorkerId,
+    AttemptId, Checkpoint, Error, ExchangeId, Failure, FileId, Holder, Order, QueryId, Report,
+    Result, Rows, Save, Totals, WorkerId,
 };
 
 use crate::takeover::Replayed;
@@ -93,6 +93,8 @@ pub enum Action {
         query: QueryId,
         attempt: AttemptId,
         rows_streamed: Rows,
+        /// A journal that has this save has every page up to this one, exactly as it went out.
+        checkpoint: Checkpoint,
     },
     /// A write has started over, so the files that have been released to its session are void.
     Retract {

@@ -7,17 +7,20 @@
 //! A save is asked for at once after a pivot or a release, and otherwise now and then. No task
 //! starts while a pivot is unsaved, and no page goes out before its release is saved. Nothing else
 //! waits, and no other query.
+//!
+//! A catalog can lose saves that it has confirmed, as at a failover. So each save begins with a hash
+//! of the one before it, and each page goes out with the hash of the latest, its [`Checkpoint`].
 
 use std::borrow::Cow;
 use std::time::Duration;
 
 use pivotwell_planner::{Planner, Stage};
 use pivotwell_protocol::{
-    Adaptation, AttemptId, Bytes, Counts, Error, ExchangeId, Finished, JoinId, Rows, Save, StageId,
-    WorkerId,
+    Adaptation, AttemptId, Bytes, Checkpoint, Counts, Error, ExchangeId, Finished, JoinId, Rows,
+    Save, StageId, WorkerId,
 };
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::event::Action;
 use crate::run::{Context, Run};
@@ -78,8 +81,21 @@ pub struct Commit {
     pub took: Duration,
 }
 
+/// The term that wrote a save.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Author {
+    pub epoch: u32,
+    /// See [`Owners`](pivotwell_protocol::Owners).
+    pub id: u64,
+    /// It adopted the query without its client, so the pages that it released went to nobody.
+    pub is_adopter: bool,
+}
+
 #[derive(Debug, Default)]
 pub struct Journal {
+    author: Author,
+    /// Of each save that has been asked for, in order.
+    checkpoints: Vec<Checkpoint>,
     /// Whether the query can be taken over. If not, only its pivots and totals are saved.
     pub recoverable: bool,
     /// Of all stages launched so far.
@@ -137,10 +153,45 @@ impl Journal {
         self.done < self.awaited
     }
 
-    /// All that has been replayed came from the catalog, in `saves` saves.
-    pub fn caught_up(&mut self, saves: u32) {
-        let Self { digest, pivots_logged, .. } = *self;
-        *self = Self { digest, pivots_logged, asked: saves, done: saves, ..Self::new(true) };
+    /// Of the latest save that is durable.
+    pub fn checkpoint(&self) -> Checkpoint {
+        self.checkpoints.iter().take(self.done as usize).next_back().copied().unwrap_or_default()
+    }
+
+    /// Takes the next save of a replay, and returns its author and its entries. Fails if the catalog
+    /// has lost the save before it, or has another in that one's place.
+    pub fn read<'a>(&mut self, save: &'a [u8]) -> Result<(Author, &'a [u8]), Error> {
+        let ((follows, author), entries): ((Checkpoint, Author), _) =
+            postcard::take_from_bytes(save).map_err(Error::internal)?;
+        if follows != self.checkpoint() {
+            return Err(Error::journal_lost());
+        }
+        self.checkpoints.push(Checkpoint(xxh3_64(save)));
+        self.done += 1;
+        Ok((author, entries))
+    }
+
+    /// All that has been replayed came from the catalog. `author` writes from here on.
+    pub fn caught_up(&mut self, author: Author) {
+        let Self { digest, pivots_logged, done, checkpoints, .. } = std::mem::take(self);
+        *self = Self {
+            author,
+            checkpoints,
+            digest,
+            pivots_logged,
+            asked: done,
+            done,
+            ..Self::new(true)
+        };
+    }
+
+    /// Makes the next save of the entries since the last.
+    fn next_save(&mut self) -> bytes::Bytes {
+        let follows = self.checkpoints.last().copied().unwrap_or_default();
+        let mut save = postcard::to_stdvec(&(follows, self.author)).unwrap_or_default();
+        save.extend(std::mem::take(&mut self.entries));
+        self.checkpoints.push(Checkpoint(xxh3_64(&save)));
+        save.into()
     }
 }
 
@@ -190,9 +241,8 @@ impl Run {
         let totals = self.totals();
         let journal = &mut self.journal;
         journal.asked += 1;
-        let entries = std::mem::take(&mut journal.entries).into();
         let save = Save {
-            journal: journal.recoverable.then_some((journal.asked, entries)),
+            journal: journal.recoverable.then(|| (journal.asked, journal.next_save())),
             pivots: std::mem::take(&mut journal.pivots),
             totals,
         };

@@ -116,9 +116,9 @@ impl Releases {
         }
     }
 
-    /// All that has been released is in the catalog.
-    pub fn all_saved(&mut self) {
-        self.unconsumed.iter_mut().for_each(|released| released.save = 0);
+    /// No page goes out before this save is durable.
+    pub fn hold_until(&mut self, save: u32) {
+        self.unconsumed.iter_mut().for_each(|released| released.save = save);
     }
 
     /// Whether a slice of the result may begin. The one that is due never waits for later ones.
@@ -152,8 +152,13 @@ impl Run {
                 _ => return false,
             }
             self.releases.first_delivery.get_or_insert(cx.now);
-            let (query, attempt) = (self.id, page.attempt);
-            cx.actions.push(Action::Release { query, attempt, rows_streamed: *through });
+            let (query, attempt, checkpoint) = (self.id, page.attempt, self.journal.checkpoint());
+            cx.actions.push(Action::Release {
+                query,
+                attempt,
+                rows_streamed: *through,
+                checkpoint,
+            });
         }
         !self.journal.recoverable || self.releases.unconsumed.is_empty()
     }

@@ -274,6 +274,11 @@ impl Scheduler {
                     run.fail(Error::taken_over());
                 }
             }),
+            Report::Forked(term) => self.with_run(term.query, actions, |run, _| {
+                if run.epoch == term.epoch {
+                    run.fail(Error::journal_lost());
+                }
+            }),
             Report::Draining => self.workers.drain(worker, self.now),
         }
     }

@@ -8,6 +8,10 @@
 //! of them claims is lost like any other output, and what the journal does not name is dropped.
 //! The page that the client is in the middle of is fetched again and never computed again, since
 //! the order of its rows would change.
+//!
+//! The journal is not trusted to be whole. A client goes on only if the journal has the save that
+//! came with its last row. A client that gives just a count of rows goes on only if the journal's
+//! owners can have sent that many, which an adopter cannot.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,12 +19,13 @@ use std::time::Duration;
 use pivotwell_planner::Planner;
 use pivotwell_protocol::profile::DiscardReason;
 use pivotwell_protocol::{
-    AttemptId, Costs, Error, Failure, Order, Result, Rows, SqlState, Term, WorkerId,
+    AttemptId, Bookmark, Costs, Error, Failure, Order, Owners, Result, Rows, SqlState, Term,
+    WorkerId,
 };
 
 use crate::claims::Claims;
 use crate::event::Action;
-use crate::journal::{Commit, Entry};
+use crate::journal::{Author, Commit, Entry};
 use crate::ledger::{Attempt, Slice};
 use crate::release::{Page, PageState};
 use crate::run::{Context, Run};
@@ -41,6 +46,7 @@ pub struct Replayed(pub(crate) Run);
 pub struct Takeover {
     pub began: Duration,
     pub claims: Claims,
+    owners: Owners,
     /// Whether the time to claim is over, and work goes on.
     settled: bool,
     /// How many rows the client had when it began to read here. The request that brought the query
@@ -54,36 +60,56 @@ pub struct Takeover {
 }
 
 impl Replayed {
-    /// `planner` is as it was made, and `saves` are all parts of the journal, in order.
+    /// `planner` is as it was made, and `saves` are all parts of the journal, in order. `id` is a
+    /// random number. Fails unless the journal has the very rows that the `client` has.
     pub fn new(
         term: Term,
+        id: u64,
         planner: Box<Planner>,
         program: bytes::Bytes,
         saves: &[bytes::Bytes],
-        client: Option<Rows>,
+        client: Option<Bookmark>,
     ) -> Result<Self> {
         let (mut run, mut takeover) = (Run::new(term, planner, program, true), Takeover::default());
         let (workers, shares, actions) = &mut Default::default();
         let cx = &mut Context { now: Duration::ZERO, workers, shares, actions };
-        for mut rest in saves.iter().map(|save| &save[..]) {
+        let checkpoint = client.and_then(|it| it.checkpoint);
+        // The most rows that the client can have been given from this journal, as it now stands.
+        let mut vouched_for = Rows(0);
+        for save in saves {
+            let (author, mut rest) = run.journal.read(save)?;
+            takeover.owners.0.insert(author.epoch, author.id);
             while !rest.is_empty() {
                 let entry;
                 (entry, rest) = postcard::take_from_bytes(rest).map_err(Error::internal)?;
-                if let Entry::Committed { commit, .. } = entry {
-                    takeover.known_as.insert(commit.attempt, commit.worker);
+                match entry {
+                    Entry::Committed { commit, .. } => {
+                        takeover.known_as.insert(commit.attempt, commit.worker);
+                    }
+                    Entry::Replaced { lost, .. } => {
+                        let page = run.releases.pages().find(|it| it.0.attempt == lost);
+                        vouched_for =
+                            vouched_for.min(page.and_then(|it| it.1).unwrap_or(vouched_for));
+                    }
+                    _ => {}
                 }
                 takeover.claims.replay(&entry);
                 run.replay(cx, &entry)?;
             }
+            if checkpoint.map_or(!author.is_adopter, |it| it == run.journal.checkpoint()) {
+                vouched_for = run.totals.rows_streamed;
+            }
         }
-        if let Some(rows) = client {
-            if !(run.releases.consumed..=run.totals.rows_streamed).contains(&rows) {
+        if let Some(Bookmark { rows, .. }) = client {
+            if rows < run.releases.consumed {
                 return Err(cannot_resume(rows));
+            } else if rows > vouched_for {
+                return Err(Error::journal_lost());
             }
             run.consumed(cx, rows);
         }
-        run.journal.caught_up(saves.len() as u32);
-        run.releases.all_saved();
+        takeover.owners.0.insert(term.epoch, id);
+        run.journal.caught_up(Author { epoch: term.epoch, id, is_adopter: client.is_none() });
         run.forget_pages();
         run.ledger.next_attempt = run.ledger.next_attempt.max(term.first_attempt());
         run.takeover = Some(takeover);
@@ -143,6 +169,8 @@ impl Run {
         if self.journal.asked == 0 {
             self.enter(cx, &Entry::Started);
         }
+        // The journal must say that this term has a client before it gives out an adopter's pages.
+        self.releases.hold_until(self.journal.await_save());
         self.tend_takeover(cx);
     }
 
@@ -300,10 +328,9 @@ impl Run {
     pub fn open(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
         if self.opened.insert(worker) {
             let (program, recoverable) = (self.program.clone(), self.journal.recoverable);
-            cx.send(
-                worker,
-                Order::Open { term: self.term(), program, recoverable, payer: self.payer.clone() },
-            );
+            let (term, payer) = (self.term(), self.payer.clone());
+            let owners = self.takeover.as_ref().map(|it| it.owners.clone()).unwrap_or_default();
+            cx.send(worker, Order::Open { term, program, recoverable, payer, owners });
         }
     }
 }

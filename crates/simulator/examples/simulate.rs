@@ -1,5 +1,5 @@
-//! `simulate FIRST COUNT` plays that many seeds, each plain, with takeovers, with poison, with
-//! hazards and with draws, and prints what they reached or which ones failed.
+//! `simulate FIRST COUNT` plays that many seeds, each plain, with takeovers, with failovers, with
+//! poison, with hazards and with draws, and prints what they reached or which ones failed.
 
 use std::process::ExitCode;
 

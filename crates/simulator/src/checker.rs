@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pivotwell_planner::Planner;
 use pivotwell_protocol::{
-    Adaptation, Counts, Piece, PivotKind, PlanVersion, Result, Rows, SqlState, Task, Totals,
+    Adaptation, Counts, Error, Piece, PivotKind, PlanVersion, Result, Rows, SqlState, Task, Totals,
 };
 
 use self::shapes::{Logged, Shapes};
@@ -49,6 +49,10 @@ pub struct Witness {
     pub strikes: u32,
     /// A fault has struck a coordinator or the catalog.
     pub troubled: bool,
+    /// The catalog has lost commits of it. Its rows are judged as ever, but its log no longer is.
+    pub has_lost_commits: bool,
+    /// A request that its client had given up has taken it over.
+    pub had_stale_request: bool,
     /// How many rows there were up to the end of each page, and before each pivot.
     page_ends: BTreeSet<Rows>,
     pivots_after: Vec<Rows>,
@@ -78,6 +82,8 @@ impl Witness {
             worker_restarted: false,
             strikes: 0,
             troubled: false,
+            has_lost_commits: false,
+            had_stale_request: false,
             page_ends: [Rows(0)].into(),
             pivots_after: Vec::new(),
             version: PlanVersion(1),
@@ -161,7 +167,7 @@ impl Witness {
     /// Nothing larger than the limit is ever sent to be broadcast, and no task has a plan that the log
     /// does not account for.
     pub fn dispatch(&mut self, task: &Task, epoch: u32) -> Verdict {
-        if self.case.settings.adaptive {
+        if self.case.settings.adaptive && !self.has_lost_commits {
             let shapes = self.shapes.entry(epoch).or_insert_with(|| self.first_shapes.clone());
             shapes.dispatch(task, self.logged)?;
         }
@@ -179,6 +185,21 @@ impl Witness {
         coverage: &mut Coverage,
     ) -> Verdict {
         require(!std::mem::replace(&mut self.ended, true), || "a query ended twice".into())?;
+        if self.has_lost_commits || self.had_stale_request {
+            match outcome {
+                Err(error) if *error == Error::journal_lost() => {
+                    coverage.note("queries that could not go on from their journal");
+                    return Ok(());
+                }
+                // Its earlier owners have discarded outputs that the journal still relies on.
+                Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => return Ok(()),
+                _ => {}
+            }
+        }
+        if self.has_lost_commits {
+            coverage.note("queries that outlived a loss of commits");
+            (self.version, self.pivots_after) = (totals.plan_version, Vec::new());
+        }
         require(totals.plan_version == self.version, || {
             format!("{} is not in the log", totals.plan_version)
         })?;

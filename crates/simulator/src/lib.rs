@@ -29,6 +29,17 @@ pub fn simulate_takeovers(seed: u64) -> Result<Coverage, String> {
     play(seed, 1 + seed as u32 % 4).map_err(|broken| format!("with takeovers, {broken}"))
 }
 
+/// The same, while the catalog also loses commits unnoticed, and stale requests arrive.
+pub fn simulate_failovers(seed: u64) -> Result<Coverage, String> {
+    let mut random = Random::seed_from_u64(seed);
+    let (troubles, scenario) = (1 + seed as u32 % 6, world::Scenario::random(&mut random));
+    // A mere count of rows is not enough to go on safely after a second failure.
+    let scenario =
+        world::Scenario { troubles, failovers: true, checkpoints: troubles > 1, ..scenario };
+    let played = world::World::new(scenario, random).run();
+    played.map_err(|broken| format!("with failovers, seed {seed}: {broken}"))
+}
+
 /// The same, while the first query crashes what runs it.
 pub fn simulate_poison(seed: u64) -> Result<Coverage, String> {
     let mut random = Random::seed_from_u64(seed);
@@ -68,8 +79,14 @@ pub fn simulate_draws(seed: u64) -> Result<Coverage, String> {
 }
 
 /// All the ways to play a seed.
-pub const KINDS: [fn(u64) -> Result<Coverage, String>; 5] =
-    [simulate, simulate_takeovers, simulate_poison, simulate_hazards, simulate_draws];
+pub const KINDS: [fn(u64) -> Result<Coverage, String>; 6] = [
+    simulate,
+    simulate_takeovers,
+    simulate_failovers,
+    simulate_poison,
+    simulate_hazards,
+    simulate_draws,
+];
 
 fn play(seed: u64, troubles: u32) -> Result<Coverage, String> {
     let mut random = Random::seed_from_u64(seed);

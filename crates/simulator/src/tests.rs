@@ -12,8 +12,8 @@ use crate::faults::{Fault, Strike};
 use crate::queries::{Builder, Case};
 use crate::world::{Scenario, World};
 use crate::{
-    Coverage, KINDS, Random, simulate, simulate_draws, simulate_hazards, simulate_poison,
-    simulate_takeovers,
+    Coverage, KINDS, Random, simulate, simulate_draws, simulate_failovers, simulate_hazards,
+    simulate_poison, simulate_takeovers,
 };
 
 #[test]
@@ -66,6 +66,19 @@ fn the_promises_hold_through_takeovers() {
     }
     let retried = reached.get("queries that were taken over and retried").unwrap_or(&0);
     assert!(reached["queries that were taken over and kept all that was saved"] > 5 * retried);
+}
+
+#[test]
+fn p55_no_client_gets_a_wrong_row_whatever_the_journal_has_lost() {
+    let runs = (0..6000).into_par_iter().map(simulate_failovers);
+    let reached = runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap().0;
+    for rare in [
+        "queries that could not go on from their journal",
+        "queries that outlived a loss of commits",
+        "a worker refused an epoch that was given out twice",
+    ] {
+        assert!(reached.contains_key(rare), "no seed reached: {rare}");
+    }
 }
 
 #[test]
@@ -313,6 +326,8 @@ fn pivots_at_the_threshold(
         cases,
         faults,
         troubles: 0,
+        failovers: false,
+        checkpoints: true,
         strike: Strike::random,
         longest_task: spread,
     };

@@ -331,6 +331,7 @@ mod tests {
             program: vec![3; 20 << 20].into(),
             recoverable: false,
             payer: Default::default(),
+            owners: Default::default(),
         };
         link.orders.send(large.clone()).unwrap();
         assert!(orders.next().await == Some(Ok(large)));

@@ -19,8 +19,8 @@ use futures::{FutureExt, Stream, StreamExt};
 use pivotwell_containment::Sandbox;
 use pivotwell_executor::compile::Progress;
 use pivotwell_protocol::{
-    AttemptId, Error, ExchangeId, Failure, Finished, Heartbeat, Manifest, Order, Pace, QueryId,
-    Report, Result, SqlState, StageId, Task, Term, Usage,
+    AttemptId, Error, ExchangeId, Failure, Finished, Heartbeat, Manifest, Order, Owners, Pace,
+    QueryId, Report, Result, SqlState, StageId, Task, Term, Usage,
 };
 use pivotwell_transport::flight::QueryTraffic;
 use pivotwell_transport::socket;
@@ -145,10 +145,10 @@ impl Incarnation {
     fn take(&mut self, order: Order) -> Result<()> {
         self.notice_displacement()?;
         match order {
-            Order::Open { term, program, recoverable, payer } => {
+            Order::Open { term, program, recoverable, payer, owners } => {
                 let user = payer.user.clone();
                 self.node.disk.enroll(term.query, payer);
-                return self.open(term, program, user, recoverable);
+                return self.open(term, owners, program, user, recoverable);
             }
             Order::Seal { query, manifest } => {
                 if let Some(query) = self.queries.get_mut(&query) {
@@ -183,13 +183,14 @@ impl Incarnation {
     fn open(
         &mut self,
         term: Term,
+        owners: Owners,
         program: bytes::Bytes,
         user: String,
         recoverable: bool,
     ) -> Result<()> {
         let closed = CancellationToken::new();
-        if recoverable && let Err(later) = self.node.terms.open(term, closed.clone()) {
-            return self.send(Report::Taken(later));
+        if recoverable && let Some(refusal) = self.node.terms.open(term, owners, closed.clone()) {
+            return self.send(refusal);
         }
         let (open, manifests) =
             (Arc::new(OpenQuery::new(program, user, &self.node)), Arc::default());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{QueryId, Term};
+use pivotwell_protocol::{Owners, QueryId, Report, Term};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio_util::sync::CancellationToken;
 
@@ -21,7 +21,7 @@ const TIME_BETWEEN_SWEEPS: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Terms {
-    all: Mutex<HashMap<QueryId, (Term, Standing)>>,
+    all: Mutex<HashMap<QueryId, (Term, Owners, Standing)>>,
     listeners: Mutex<Vec<UnboundedSender<Term>>>,
 }
 
@@ -39,29 +39,31 @@ impl Terms {
         takeovers
     }
 
-    /// Displaces any earlier owner, or else returns the later one. `closed` stops the attempts.
-    pub fn open(&self, term: Term, closed: CancellationToken) -> Result<(), Term> {
+    /// Displaces any earlier owner, or else returns the refusal. `closed` stops the attempts.
+    pub fn open(&self, term: Term, owners: Owners, closed: CancellationToken) -> Option<Report> {
         let mut all = self.all.lock();
-        if let Some(&(later, _)) = all.get(&term.query).filter(|it| it.0.epoch > term.epoch) {
-            return Err(later);
+        match all.get(&term.query) {
+            Some((later, ..)) if later.epoch > term.epoch => return Some(Report::Taken(*later)),
+            Some((_, known, _)) if known.contradict(&owners) => return Some(Report::Forked(term)),
+            _ => {}
         }
         // In this order, so that the earlier owner is told before any of its attempts ends.
         if term.epoch > 0 {
             self.listeners.lock().retain(|listener| listener.send(term).is_ok());
         }
-        if let Some((_, Standing::Open(earlier))) =
-            all.insert(term.query, (term, Standing::Open(closed)))
+        if let Some((.., Standing::Open(earlier))) =
+            all.insert(term.query, (term, owners, Standing::Open(closed)))
         {
             earlier.cancel();
         }
-        Ok(())
+        None
     }
 
     /// `ended` if there is nothing to keep. The fence stays up a while longer. An owner that wakes
     /// after that can only make outputs that nobody reads.
     pub fn leave(&self, term: Term, ended: bool) {
         let mut all = self.all.lock();
-        let Some((_, standing)) = all.get_mut(&term.query).filter(|it| it.0 == term) else {
+        let Some((.., standing)) = all.get_mut(&term.query).filter(|it| it.0 == term) else {
             return;
         };
         *standing = Standing::Left(Instant::now());
@@ -71,8 +73,8 @@ impl Terms {
     }
 
     fn unclaimed(&self) -> Vec<Term> {
-        let is_over = |_: &QueryId, (_, standing): &mut (Term, Standing)| matches!(standing, Standing::Left(at) if at.elapsed() > TIME_TO_CLAIM);
-        self.all.lock().extract_if(is_over).map(|(_, (term, _))| term).collect()
+        let is_over = |_: &QueryId, (.., standing): &mut (Term, Owners, Standing)| matches!(standing, Standing::Left(at) if at.elapsed() > TIME_TO_CLAIM);
+        self.all.lock().extract_if(is_over).map(|(_, (term, ..))| term).collect()
     }
 }
 

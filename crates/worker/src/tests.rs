@@ -62,6 +62,10 @@ impl Coordinator {
     }
 
     fn open_as(&self, term: Term, recoverable: bool) {
+        self.open_after(term, recoverable, &[]);
+    }
+
+    fn open_after(&self, term: Term, recoverable: bool, owners: &[(u32, u64)]) {
         let mut program = Program::default();
         program.add_table(Table::Series { start: 0, step: 1 }).unwrap();
         program.add_column(DataType::Int64).unwrap();
@@ -73,6 +77,7 @@ impl Coordinator {
             program: program.encode(),
             recoverable,
             payer: Default::default(),
+            owners: pivotwell_protocol::Owners(owners.iter().copied().collect()),
         });
     }
 
@@ -299,4 +304,20 @@ async fn a_later_owner_finds_the_outputs_and_an_earlier_one_cannot_touch_them() 
     assert_eq!(old.news().await, Report::Taken(second));
     new.open_as(third, true);
     assert_eq!(new.news().await, holding(third));
+}
+
+#[tokio::test]
+async fn an_epoch_that_the_catalog_gives_out_twice_is_refused_and_so_are_its_successors() {
+    let mut coordinator = Coordinator::start().await;
+    let [second, third] = [1, 2].map(|epoch| Term { query: QUERY, epoch });
+    let holding = |term| Report::Holding { term, attempts: Vec::new() };
+    for (term, owners, answer) in [
+        (second, &[(1, 7)][..], holding(second)),
+        (second, &[(1, 8)], Report::Forked(second)),
+        (third, &[(1, 8), (2, 9)], Report::Forked(third)),
+        (third, &[(1, 7), (2, 9)], holding(third)),
+    ] {
+        coordinator.open_after(term, true, owners);
+        assert_eq!(coordinator.news().await, answer);
+    }
 }

@@ -208,10 +208,10 @@ impl Actor {
                     driver.post(Message::Fetched { term: owned.term, attempt, outcome });
                 });
             }
-            Action::Release { query, attempt, rows_streamed } => {
+            Action::Release { query, attempt, rows_streamed, checkpoint } => {
                 if let Some(client) = self.clients.get_mut(&query) {
                     let slice = client.collected.remove(&attempt);
-                    client.deliver(Delivery::Slice { slice, through: rows_streamed });
+                    client.deliver(Delivery::Slice { slice, through: rows_streamed, checkpoint });
                 }
             }
             Action::Retract { query } => {

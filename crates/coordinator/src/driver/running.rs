@@ -3,7 +3,7 @@
 //! A row counts as the client's when it is yielded, unless the session has taken [`Receipts`] and
 //! says so itself. Until then its worker keeps it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -15,7 +15,7 @@ use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use pivotwell_exchange::retyped;
 use pivotwell_planner::Planner;
-use pivotwell_protocol::{Error, Result, Rows, Term, Totals};
+use pivotwell_protocol::{Bookmark, Checkpoint, Error, Result, Rows, Term, Totals};
 use pivotwell_scheduler::Event;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -30,6 +30,7 @@ pub enum Delivery {
     Slice {
         slice: Option<Collected>,
         through: Rows,
+        checkpoint: Checkpoint,
     },
     /// Of a write: the slices so far are void.
     Retraction,
@@ -46,10 +47,12 @@ pub struct Receipts {
     driver: Driver,
     owned: Arc<Owned>,
     page_ends: PageEnds,
+    from: Bookmark,
 }
 
-/// How many rows of the answer there are up to the end of each slice that has been released.
-type PageEnds = Arc<Mutex<BTreeSet<u64>>>;
+/// How many rows of the answer there are up to the end of each slice that has been released, and
+/// the checkpoint that goes out with the slice.
+type PageEnds = Arc<Mutex<BTreeMap<u64, Checkpoint>>>;
 
 impl Receipts {
     /// Whether another coordinator can take its query over.
@@ -59,7 +62,28 @@ impl Receipts {
 
     /// If the query can be taken over: where the page ends that has the row after the first `rows`.
     pub fn page_end(&self, rows: u64) -> Option<u64> {
-        self.page_ends.lock().range(rows + 1..).next().copied()
+        self.page_after(rows).map(|(end, _)| end)
+    }
+
+    /// The same, with the page's checkpoint.
+    pub fn page_after(&self, rows: u64) -> Option<(u64, Checkpoint)> {
+        let page_ends = self.page_ends.lock();
+        page_ends
+            .range(rows.saturating_add(1)..)
+            .next()
+            .map(|(end, checkpoint)| (*end, *checkpoint))
+    }
+
+    /// Whether the client's last row came from another term than this. If so, only the journal can
+    /// tell whether this term's rows continue the client's.
+    pub fn is_foreign(&self, client: Bookmark) -> bool {
+        let (Some(last), Some(checkpoint)) = (client.rows.0.checked_sub(1), client.checkpoint)
+        else {
+            return false;
+        };
+        let is_own =
+            client == self.from || self.page_after(last).is_some_and(|it| it.1 == checkpoint);
+        self.owned.recoverable && !is_own
     }
 
     pub fn confirm(&self, rows: Rows) {
@@ -88,7 +112,7 @@ pub struct RunningQuery {
     /// With the number of the answer's rows before its next batch.
     reading: Option<(Collected, Rows)>,
     /// The rows that the client had before it came here.
-    from: Rows,
+    from: Bookmark,
     confirms_itself: bool,
     page_ends: PageEnds,
     submitted: Instant,
@@ -107,7 +131,7 @@ impl RunningQuery {
         schema: SchemaRef,
         first: Planner,
         outline: Option<String>,
-        from: Rows,
+        from: Bookmark,
     ) -> (Self, UnboundedSender<Delivery>) {
         let (sender, deliveries) = unbounded_channel();
         let submitted = Instant::now();
@@ -147,7 +171,7 @@ impl RunningQuery {
     pub fn receipts(&mut self) -> Receipts {
         self.confirms_itself = false;
         let (driver, owned) = (self.driver.clone(), self.owned.clone());
-        Receipts { driver, owned, page_ends: self.page_ends.clone() }
+        Receipts { driver, owned, page_ends: self.page_ends.clone(), from: self.from }
     }
 
     /// Whether a write has started over since this was last asked. If so, all batches before the
@@ -190,7 +214,7 @@ impl RunningQuery {
             if let Some((slice, before)) = &mut self.reading {
                 if let Some(batch) = ready!(slice.poll_next_unpin(cx)).transpose()? {
                     let (had, rows) =
-                        (self.from.0.saturating_sub(before.0) as usize, batch.num_rows());
+                        (self.from.rows.0.saturating_sub(before.0) as usize, batch.num_rows());
                     before.0 += rows as u64;
                     if had < rows {
                         let rest = || retyped(&batch.slice(had, rows - had), &self.schema);
@@ -205,10 +229,12 @@ impl RunningQuery {
                 self.reading = None;
             }
             match ready!(self.deliveries.poll_recv(cx)) {
-                Some(Delivery::Slice { slice: Some(slice), through }) => {
+                Some(Delivery::Slice { slice: Some(slice), through, checkpoint }) => {
                     let before = Rows(through.0 - slice.rows().0);
                     self.reading = Some((slice, before));
-                    self.page_ends.lock().extend(self.owned.recoverable.then_some(through.0));
+                    self.page_ends
+                        .lock()
+                        .extend(self.owned.recoverable.then_some((through.0, checkpoint)));
                 }
                 Some(Delivery::Retraction) => self.retracted = true,
                 Some(Delivery::End { outcome, totals, ended }) => {

@@ -10,7 +10,9 @@ use std::time::Duration;
 use arrow::datatypes::Schema;
 use futures::StreamExt;
 use pivotwell_catalog::{QueryRecord, QueryState};
-use pivotwell_protocol::{Error, Identity, QueryId, Result, Rows, SqlState, Term, Totals};
+use pivotwell_protocol::{
+    Bookmark, Error, Identity, QueryId, Result, Rows, SqlState, Term, Totals,
+};
 use pivotwell_scheduler::cannot_resume;
 
 use super::answer::{Source, Verb};
@@ -29,12 +31,12 @@ impl Session {
         self.resumable = true;
     }
 
-    /// The rest of the answer to one of this user's queries, after its first `from` rows. If the
+    /// The rest of the answer to one of this user's queries, after the rows of `from`. If the
     /// query has finished, there is no rest, and the answer has no columns either.
     ///
     /// Its time runs from when it was submitted, and it counts as a cursor here. If an earlier answer
     /// to it `is_counted` still, the limit on those does not refuse it.
-    pub async fn resume(&self, query: QueryId, from: Rows, is_counted: bool) -> Result<Answer> {
+    pub async fn resume(&self, query: QueryId, from: Bookmark, is_counted: bool) -> Result<Answer> {
         self.interrupt.guard(self.engine.storage.await_catalog()).await?;
         let mut limits = self.engine.quotas.limits(&self.identity.name);
         if is_counted {
@@ -46,7 +48,7 @@ impl Session {
             let found = engine.catalog().query(query)?.filter(|it| user.is(&it.user));
             let found = found.ok_or_else(|| unknown(query))?;
             if found.finished_at.is_some() {
-                return ending(&found, from).map(|()| None);
+                return ending(&found, from.rows).map(|()| None);
             }
             engine.peers.check_fitness()?;
             let term = Term { query, epoch: found.takeovers };
@@ -115,17 +117,22 @@ async fn take_over(
     engine: &Arc<Engine>,
     from: Term,
     user: String,
-    client: Option<Rows>,
+    client: Option<Bookmark>,
 ) -> Result<(RunningQuery, Record)> {
     let taken = engine.catalog().take_over(from)?;
     let (term, journal) = taken.ok_or_else(Error::taken_over)?;
-    let (query, epoch, rows) = (term.query, term.epoch, client.map(|rows| rows.0));
+    let (query, epoch, rows) = (term.query, term.epoch, client.map(|it| it.rows.0));
     tracing::info!(%query, epoch, rows, "took a query over");
+    let is_given_twice = engine.driver.terms.get(query).is_some_and(|it| it.term == term);
     let record = Record::of(engine, term, user.clone(), true);
-    match engine.driver.replay(record.owned.clone(), user, &journal, client) {
+    let replayed = match is_given_twice {
+        true => Err(Error::journal_lost()),
+        false => engine.driver.replay(record.owned.clone(), user, &journal, client),
+    };
+    match replayed {
         Ok(running) => Ok((running, record)),
         // The request may be a stale one, whose client has read on elsewhere and will ask again.
-        Err(error) if client.is_some_and(|rows| error == cannot_resume(rows)) => {
+        Err(error) if client.is_some_and(|it| error == cannot_resume(it.rows)) => {
             let _ = record.end(Totals::default(), Some(&Error::taken_over())).await;
             Err(error)
         }

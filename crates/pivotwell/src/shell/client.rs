@@ -12,7 +12,7 @@ use anyhow::{Result, anyhow};
 use arrow_flight::utils::flight_data_to_arrow_batch;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::Schema;
-use pivotwell_protocol::{Error, SqlState, causes};
+use pivotwell_protocol::{Checkpoint, Error, SqlState, causes};
 use pivotwell_server::flight::contract::{INTERRUPT, Position, ResultId, error_in, page_end};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -60,6 +60,8 @@ struct Journey {
     served_since: Option<Instant>,
     result: Option<ResultId>,
     rows: u64,
+    /// What came with the last of those rows.
+    checkpoint: Checkpoint,
     /// The error on which it last left a coordinator that had been serving it.
     left_on: Option<Error>,
 }
@@ -174,7 +176,8 @@ impl Client {
         }
         let Some(result) = journey.result else { return Ok(()) };
         let (received, confirmations) = watch::channel(journey.rows);
-        let position = Position { result, rows: journey.rows };
+        let position =
+            Position { result, rows: journey.rows, checkpoint: Some(journey.checkpoint) };
         let mut messages = link.read(position, confirmations).await?;
         let first = messages.message().await?.unwrap_or_default();
         let columns = Arc::new(Schema::try_from(&first).map_err(fatal)?);
@@ -189,10 +192,12 @@ impl Client {
             received.send_modify(|rows| *rows += batch.num_rows() as u64);
             held.push(batch);
             bytes += message.data_body.len();
-            let is_whole = page_end(&message).is_none_or(|end| *received.borrow() >= end);
+            let (end, checkpoint) = page_end(&message).unwrap_or_default();
+            let is_whole = *received.borrow() >= end;
             let waited = since.get_or_insert_with(Instant::now).elapsed();
             if is_whole || bytes > MOST_BYTES_HELD || waited > LONGEST_HOLD {
                 (journey.rows, bytes, since) = (*received.borrow(), 0, None);
+                journey.checkpoint = checkpoint.unwrap_or_default();
                 reading.send_replace(false);
                 for batch in held.drain(..) {
                     pass_on(&batch, sink, &link).await?;

@@ -10,6 +10,10 @@
 //! earlier row of it. Only one that goes back to its beginning can be given the page computed anew,
 //! should the worker that holds it be lost along with the coordinator.
 //!
+//! **Checkpoints.** A client whose ticket ends in a [`Checkpoint`], at first 0, finds another after
+//! each page's end, and goes on with the one that came with its last row. It is then never given the
+//! rest of an answer that began otherwise than its own, whatever the catalog has lost.
+//!
 //! **Errors.** `UNAVAILABLE` means that another try, or another coordinator, may succeed. Any other
 //! status is final. The error's parts are in a trailer, as JSON.
 
@@ -20,7 +24,9 @@ use arrow_flight::FlightData;
 use arrow_flight::sql::{Any, ProstMessageExt, TicketStatementQuery};
 use bytes::Bytes;
 pub(super) use pivotwell_coordinator::session::arrow_parameters::malformed;
-use pivotwell_protocol::{Adaptation, Error, QueryId, Result, SqlState};
+use pivotwell_protocol::{
+    Adaptation, Bookmark, Checkpoint, Error, QueryId, Result, Rows, SqlState,
+};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 use tonic::metadata::MetadataValue;
@@ -65,14 +71,20 @@ pub enum ResultId {
     Local(u64),
 }
 
-/// An answer, after its first `rows` rows. As a statement handle it reads `query/4711/0`.
+/// An answer, after its first `rows` rows. As a statement handle it reads `query/4711/0`, or with a
+/// checkpoint `query/4711/0/0`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Position {
     pub result: ResultId,
     pub rows: u64,
+    pub checkpoint: Option<Checkpoint>,
 }
 
 impl Position {
+    pub fn bookmark(&self) -> Bookmark {
+        Bookmark { rows: Rows(self.rows), checkpoint: self.checkpoint }
+    }
+
     pub fn ticket(&self) -> Bytes {
         let ticket = TicketStatementQuery { statement_handle: self.to_string().into() };
         ticket.as_any().encode_to_vec().into()
@@ -91,7 +103,8 @@ impl fmt::Display for Position {
         match self.result {
             ResultId::Query(query) => write!(f, "query/{}/{}", query.0, self.rows),
             ResultId::Local(number) => write!(f, "local/{number}/{}", self.rows),
-        }
+        }?;
+        self.checkpoint.map_or(Ok(()), |it| write!(f, "/{}", it.0))
     }
 }
 
@@ -105,13 +118,22 @@ impl FromStr for Position {
             ["local", id, rows] => (ResultId::Local(number(id)?), rows),
             _ => return Err(malformed("the ticket names no answer")),
         };
-        Ok(Self { result, rows: number(rows)? })
+        let (rows, checkpoint) = counted(rows)?;
+        Ok(Self { result, rows, checkpoint })
     }
 }
 
-/// How many rows the answer has up to the end of this message's page, if the message says.
-pub fn page_end(message: &FlightData) -> Option<u64> {
-    str::from_utf8(&message.app_metadata).ok()?.parse().ok()
+/// How many rows the answer has up to the end of this message's page, and the page's checkpoint, as
+/// far as the message says.
+pub fn page_end(message: &FlightData) -> Option<(u64, Option<Checkpoint>)> {
+    counted(str::from_utf8(&message.app_metadata).ok()?).ok()
+}
+
+/// Reads `ROWS` or `ROWS/CHECKPOINT`.
+fn counted(text: &str) -> Result<(u64, Option<Checkpoint>)> {
+    let mut numbers = text.splitn(2, '/').map(|digits| digits.parse().map_err(malformed));
+    let rows = numbers.next().transpose()?.unwrap_or_default();
+    Ok((rows, numbers.next().transpose()?.map(Checkpoint)))
 }
 
 pub(super) fn status(mut error: Error) -> Status {
@@ -160,8 +182,11 @@ mod tests {
 
     #[test]
     fn a_ticket_and_an_error_come_back_as_they_went() {
-        let position = Position { result: ResultId::Query(QueryId(7)), rows: 81_920 };
-        assert_eq!(Position::of_ticket(&position.ticket()), Ok(position));
+        for checkpoint in [None, Some(Checkpoint(u64::MAX))] {
+            let position =
+                Position { result: ResultId::Query(QueryId(7)), rows: 81_920, checkpoint };
+            assert_eq!(Position::of_ticket(&position.ticket()), Ok(position));
+        }
         let error = Error::new(SqlState::UNDEFINED_TABLE, "no \"tablé\"").with_hint("Look.");
         assert_eq!(error_in(&status(error.clone())), Some(error));
     }

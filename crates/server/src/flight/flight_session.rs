@@ -8,7 +8,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{Error, Identity, QueryId, Result, Rows, SqlState};
+use pivotwell_protocol::{Bookmark, Error, Identity, QueryId, Result, SqlState};
 use pivotwell_sql::tables::Tables;
 use tokio::sync::OwnedMutexGuard;
 
@@ -310,14 +310,14 @@ impl FlightSession {
 
     /// Takes a query from another coordinator. A caller that goes away does not cancel it, and may
     /// come for it again.
-    pub async fn resume(&self, query: QueryId, rows: u64) -> Result<Arc<Delivery>> {
+    pub async fn resume(&self, query: QueryId, from: Bookmark) -> Result<Arc<Delivery>> {
         let (mut session, results) =
             (self.session.clone().lock_owned().await, self.server.results.clone());
         let resuming = tokio::spawn(async move {
             let (interrupt, _) = session.begin_apart();
             let earlier = results.find(session.identity(), ResultId::Query(query));
             let is_counted = earlier.is_some_and(|it| it.interrupt.is_running());
-            let resumed = session.resume(query, Rows(rows), is_counted).await;
+            let resumed = session.resume(query, from, is_counted).await;
             let answer = resumed.inspect_err(|_| interrupt.end())?;
             Ok(results
                 .add(
@@ -325,7 +325,7 @@ impl FlightSession {
                     session.meter().clone(),
                     answer,
                     interrupt,
-                    rows,
+                    from.rows.0,
                     session.arrow_numeric(),
                 )
                 .await)

@@ -17,7 +17,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use pivotwell_dialect::holds_plain_numeric;
-use pivotwell_protocol::{Error, Identity, Owner, Result, SqlState};
+use pivotwell_protocol::{Bookmark, Error, Identity, Owner, Result, SqlState};
 use pivotwell_runtime::batch::is_json;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
@@ -125,12 +125,12 @@ impl Results {
         tokio::spawn(self.clone().expire(delivery.clone(), delivery.take_turn(), TIME_TO_CLAIM));
     }
 
-    /// The answer's messages, after its first `rows` rows. Without `confirmations`, a row counts
+    /// The answer's messages, after the rows of `from`. Without `confirmations`, a row counts
     /// as delivered when it is sent, and a reader that goes away cancels the query.
     pub fn read(
         &self,
         delivery: Arc<Delivery>,
-        rows: u64,
+        from: Bookmark,
         confirmations: Option<Confirmations>,
     ) -> BoxStream<'static, Result<FlightData>> {
         let (results, turn) = (self.clone(), delivery.take_turn());
@@ -139,7 +139,7 @@ impl Results {
         let (verdict, outcome) = tokio::sync::oneshot::channel();
         tokio::spawn(async move {
             let may_return = confirmations.is_some();
-            let reading = turn.run_until_cancelled(delivery.read(rows, confirmations, out));
+            let reading = turn.run_until_cancelled(delivery.read(from, confirmations, out));
             let Some(ending) = reading.await else { return };
             let failed = matches!(ending, Some(Err(_)));
             ending.map(|ending| verdict.send(ending));

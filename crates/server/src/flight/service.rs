@@ -135,7 +135,7 @@ impl Service {
         let results = &self.server.results;
         let mut here = results.find(&self.flight_session.identity, position.result);
         if let Some(receipts) = here.as_ref().and_then(|delivery| delivery.receipts.as_ref())
-            && receipts.are_outdated().await?
+            && (receipts.is_foreign(position.bookmark()) || receipts.are_outdated().await?)
         {
             here = None;
         }
@@ -143,7 +143,7 @@ impl Service {
         let delivery = match (here, position.result) {
             (Some(delivery), _) => delivery,
             (None, ResultId::Query(query)) => {
-                self.flight_session.resume(query, position.rows).await?
+                self.flight_session.resume(query, position.bookmark()).await?
             }
             (None, ResultId::Local(_)) => {
                 let detail = "It was read, was left unread, or was made by another coordinator.";
@@ -160,7 +160,7 @@ impl Service {
     }
 
     fn info(&self, delivery: &Delivery, descriptor: &FlightDescriptor) -> Result<FlightInfo> {
-        let ticket = Position { result: delivery.id, rows: 0 }.ticket();
+        let ticket = Position { result: delivery.id, rows: 0, checkpoint: None }.ticket();
         let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(ticket.clone()));
         let endpoint =
             self.locations(delivery).into_iter().fold(endpoint, FlightEndpoint::with_location);
@@ -247,7 +247,7 @@ impl Service {
             .find(&self.flight_session.identity, position.result)
             .inspect(|it| results.renew(it));
         let delivery = self.find(position).await?;
-        Ok(results.read(delivery, position.rows, confirmations).map_err(status).boxed())
+        Ok(results.read(delivery, position.bookmark(), confirmations).map_err(status).boxed())
     }
 
     async fn put(&self, incoming: Streaming<FlightData>) -> Result<Vec<u8>> {

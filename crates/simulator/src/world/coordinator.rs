@@ -7,13 +7,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use pivotwell_planner::Planner;
-use pivotwell_protocol::{AttemptId, Error, QueryId, Result, Rows, Save, Term, Totals};
-use pivotwell_scheduler::{Event, Limits, Replayed, Scheduler};
+use pivotwell_protocol::{
+    AttemptId, Bookmark, Checkpoint, Error, QueryId, Result, Rows, Save, Term, Totals,
+};
+use pivotwell_scheduler::{Event, Limits, Replayed, Scheduler, cannot_resume};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::{Happening, TICK, World};
-use crate::checker::Verdict;
+use crate::checker::{Verdict, Witness};
 use crate::rows::Row;
 
 /// How long a client waits for a silent coordinator.
@@ -32,6 +34,8 @@ pub struct Coordinator {
     pub backlog: Option<VecDeque<Happening>>,
     /// When its last write reaches the catalog.
     writes_at: Duration,
+    /// Every term that it has taken over.
+    taken: Vec<Term>,
 }
 
 /// A query as the catalog has it, and as its client does.
@@ -39,12 +43,27 @@ pub struct Account {
     pub origin: Planner,
     pub user: String,
     epoch: u32,
-    journal: Vec<bytes::Bytes>,
+    journal: BTreeMap<u32, bytes::Bytes>,
+    /// For a failover to take back: the epoch before each commit, and the part that it added.
+    undo: Vec<(u32, Option<u32>)>,
     rows_saved: Rows,
     /// The coordinator that the client reads from, and in which epoch.
     reading: Option<(usize, u32)>,
     /// Rows that have been sent to the client and that it has not taken.
     in_flight: VecDeque<Row>,
+    /// The checkpoint that came with each page, by the client's count of rows before the page's first
+    /// that it was sent. `None` if the client keeps only a count.
+    checkpoints: Option<BTreeMap<usize, Checkpoint>>,
+}
+
+/// Who takes a query over.
+#[derive(Clone, Copy)]
+pub enum Claimant {
+    Client,
+    /// A coordinator that finds the term of this epoch without its owner.
+    Adopter(u32),
+    /// A request that the client gave up long ago, and of which it hears nothing.
+    Stale(Bookmark),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -63,15 +82,24 @@ pub enum Write {
 }
 
 impl Account {
-    pub fn new(origin: Planner, user: String) -> Self {
-        let (epoch, journal, rows_saved, in_flight) = Default::default();
-        Self { origin, user, epoch, journal, rows_saved, reading: Some((0, 0)), in_flight }
+    pub fn new(origin: Planner, user: String, keeps_checkpoints: bool) -> Self {
+        let (epoch, journal, undo, rows_saved, in_flight) = Default::default();
+        let (reading, checkpoints) = (Some((0, 0)), keeps_checkpoints.then(BTreeMap::new));
+        Self { origin, user, epoch, journal, undo, rows_saved, reading, in_flight, checkpoints }
+    }
+
+    fn bookmark(&self, witness: &Witness) -> Bookmark {
+        let latest = |all: &BTreeMap<usize, Checkpoint>| {
+            all.range(..witness.received).next_back().map(|it| *it.1).unwrap_or_default()
+        };
+        let rows = Rows(witness.received as u64 * witness.case.weight);
+        Bookmark { rows, checkpoint: self.checkpoints.as_ref().map(latest) }
     }
 }
 
 impl World {
     pub(super) fn start_coordinator(&mut self) {
-        let (terms, unsaved_pivots, collected, backlog, writes_at) = Default::default();
+        let (terms, unsaved_pivots, collected, backlog, writes_at, taken) = Default::default();
         let scheduler = Scheduler::new(Limits { running: 2, ..Limits::default() });
         self.coordinators.push(Coordinator {
             scheduler,
@@ -81,6 +109,7 @@ impl World {
             collected,
             backlog,
             writes_at,
+            taken,
         });
         let at = self.coordinators.len() - 1;
         self.at(self.now + TICK, Happening::Tick { at });
@@ -102,6 +131,9 @@ impl World {
             (&mut self.accounts[query.index()], &mut self.witnesses[query.index()]);
         if account.epoch != term.epoch || witness.ended {
             self.coverage.note("the catalog refused an earlier owner");
+            if matches!(write, Write::End(..)) && self.failovers {
+                self.lose_term(by, term);
+            }
             let event = Event::Stopped { query, error: Error::taken_over() };
             self.at(self.now, Happening::For { at: by, term, event, pivots: 0 });
             return Ok(());
@@ -113,16 +145,28 @@ impl World {
                 witness.end(&outcome, &totals, &mut self.coverage)
             }
             Write::Save(Save { journal, pivots, totals }) => {
-                account.journal.extend(journal.map(|(_, entries)| entries));
+                if let Some((part, save)) =
+                    journal.filter(|it| !account.journal.contains_key(&it.0))
+                {
+                    account.journal.insert(part, save);
+                    account.undo.push((account.epoch, Some(part)));
+                }
+                let count = pivots.len();
+                self.at(
+                    self.now,
+                    Happening::For { at: by, term, event: Event::Saved { query }, pivots: count },
+                );
+                let (account, witness) =
+                    (&mut self.accounts[query.index()], &mut self.witnesses[query.index()]);
+                if witness.has_lost_commits {
+                    return Ok(());
+                }
                 let before = std::mem::replace(&mut account.rows_saved, totals.rows_streamed);
                 let released = before..=totals.rows_streamed;
                 if pivots.iter().any(|(_, pivot)| !released.contains(&pivot.rows_streamed)) {
                     return Err("a pivot names rows that were not released with it".into());
                 }
-                pivots.iter().try_for_each(|it| witness.record(it, &mut self.coverage))?;
-                let (event, pivots) = (Event::Saved { query }, pivots.len());
-                self.at(self.now, Happening::For { at: by, term, event, pivots });
-                Ok(())
+                pivots.iter().try_for_each(|it| witness.record(it, &mut self.coverage))
             }
         }
     }
@@ -134,11 +178,12 @@ impl World {
         term: Term,
         rows: Vec<Row>,
         through: Rows,
+        checkpoint: Checkpoint,
     ) -> Verdict {
         let query = term.query;
         let (account, witness) =
             (&mut self.accounts[query.index()], &mut self.witnesses[query.index()]);
-        if through > account.rows_saved {
+        if through > account.rows_saved && !witness.has_lost_commits {
             return Err("a page went out before its release was saved".into());
         }
         if account.reading != Some((at, term.epoch)) {
@@ -152,6 +197,10 @@ impl World {
             self.coverage.note("a page went on from its middle");
         }
         witness.note_page(through);
+        if let Some(checkpoints) = &mut account.checkpoints {
+            checkpoints.split_off(&(before + had));
+            checkpoints.insert(before + had, checkpoint);
+        }
         account.in_flight.extend(rows.into_iter().skip(had));
         let all = account.in_flight.len();
         let taken = if self.recoverable { self.fate.random_range(0..=all) } else { all };
@@ -190,20 +239,19 @@ impl World {
         let (left, epoch) = account.reading.take().unwrap_or_default();
         let mut delay = || Duration::from_millis(self.fate.random_range(1..2000));
         let [adoption, arrival] = [delay(), delay()].map(|delay| self.now + delay);
-        self.at(adoption, Happening::TakeOver { query, left, adopting: Some(epoch) });
-        self.at(arrival, Happening::TakeOver { query, left, adopting: None });
+        let bookmark = account.bookmark(&self.witnesses[query.index()]);
+        self.at(adoption, Happening::TakeOver { query, left, by: Claimant::Adopter(epoch) });
+        self.at(arrival, Happening::TakeOver { query, left, by: Claimant::Client });
+        if self.failovers && bookmark.checkpoint.is_some() && self.fate.random_bool(0.3) {
+            let late = arrival + Duration::from_millis(self.fate.random_range(1..2000));
+            self.at(late, Happening::TakeOver { query, left, by: Claimant::Stale(bookmark) });
+        }
     }
 
-    /// By the client, or else by a coordinator that finds the term `adopting` without its owner.
-    pub(super) fn take_over(
-        &mut self,
-        query: QueryId,
-        left: usize,
-        adopting: Option<u32>,
-    ) -> Verdict {
+    pub(super) fn take_over(&mut self, query: QueryId, left: usize, by: Claimant) -> Verdict {
         let (account, witness) =
             (&mut self.accounts[query.index()], &mut self.witnesses[query.index()]);
-        if witness.ended || adopting.is_some_and(|epoch| epoch != account.epoch) {
+        if witness.ended || matches!(by, Claimant::Adopter(epoch) if epoch != account.epoch) {
             return Ok(());
         }
         let able = self.coordinators.iter().enumerate().filter(|(_, it)| {
@@ -211,28 +259,48 @@ impl World {
         });
         let Some(at) = able.map(|(at, _)| at).filter(|&at| at != left).choose(&mut self.fate)
         else {
-            self.at(self.now + TICK, Happening::TakeOver { query, left: usize::MAX, adopting });
+            self.at(self.now + TICK, Happening::TakeOver { query, left: usize::MAX, by });
             return Ok(());
         };
+        account.undo.push((account.epoch, None));
         account.epoch += 1;
         let term = Term { query, epoch: account.epoch };
-        let client =
-            adopting.is_none().then(|| Rows(witness.received as u64 * witness.case.weight));
-        if client.is_some() {
-            account.reading = Some((at, term.epoch));
-        }
+        let client = match by {
+            Claimant::Client => {
+                account.reading = Some((at, term.epoch));
+                Some(account.bookmark(witness))
+            }
+            Claimant::Adopter(_) => None,
+            Claimant::Stale(bookmark) => Some(bookmark),
+        };
         witness.taken_over = true;
+        witness.had_stale_request |= matches!(by, Claimant::Stale(_));
         let (planner, user) = (Box::new(account.origin.clone()), account.user.clone());
-        let replayed = Replayed::new(term, planner, Default::default(), &account.journal, client);
-        let replayed = Box::new(replayed.map_err(|error| format!("a replay failed: {error}"))?);
-        self.coverage.note(match client {
+        let saves: Vec<_> = account.journal.values().cloned().collect();
+        let replayed = match self.coordinators[at].taken.contains(&term) {
+            true => Err(Error::journal_lost()),
+            false => {
+                Replayed::new(term, self.scheduled, planner, Default::default(), &saves, client)
+            }
+        };
+        self.coordinators[at].taken.push(term);
+        let replayed = match (replayed, by) {
+            (Ok(replayed), _) => Box::new(replayed),
+            (Err(error), Claimant::Stale(from)) if error == cannot_resume(from.rows) => {
+                return Ok(());
+            }
+            (Err(error), _) => {
+                return self.commit(at, term, Write::End(Err(error), Totals::default()));
+            }
+        };
+        self.coverage.note(match client.map(|it| it.rows) {
             None => "a query was adopted without its client",
             Some(Rows(0)) => "a query was taken over",
             Some(_) => "a query was taken over after rows had streamed",
         });
         self.step(at, Event::Stopped { query, error: Error::taken_over() })?;
         self.coordinators[at].terms.insert(query, term.epoch);
-        if let Some(rows) = client {
+        if let Some(Bookmark { rows, .. }) = client {
             let event = Event::Consumed { query, rows };
             self.at(self.now, Happening::For { at, term, event, pivots: 0 });
         }
@@ -258,6 +326,9 @@ impl World {
         let millis = [500, 3_100, 4_000, 30_000].choose(&mut self.fate).unwrap_or(&0);
         let until = self.now + Duration::from_millis(*millis);
         self.coverage.note(format!("trouble: {trouble:?}"));
+        if self.failovers && self.fate.random_bool(0.6) {
+            self.fail_over();
+        }
         let coordinator = &mut self.coordinators[at];
         match trouble {
             Crash => {
@@ -279,6 +350,19 @@ impl World {
         let patience = if matches!(trouble, Crash) { Duration::ZERO } else { CLIENT_PATIENCE };
         if self.now + patience < until {
             self.at(self.now + patience, Happening::Desert { at });
+        }
+    }
+
+    /// The catalog loses its latest commits, and tells nobody.
+    fn fail_over(&mut self) {
+        for (account, witness) in self.accounts.iter_mut().zip(&mut self.witnesses) {
+            let most = *[1, 3, 10, 1000].choose(&mut self.fate).unwrap_or(&1);
+            let kept = account.undo.len().saturating_sub(self.fate.random_range(0..=most));
+            for (epoch, part) in account.undo.drain(kept..).rev() {
+                account.epoch = epoch;
+                part.and_then(|part| account.journal.remove(&part));
+                witness.has_lost_commits = true;
+            }
         }
     }
 

@@ -7,7 +7,7 @@ mod node;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use coordinator::{Account, Coordinator, Write};
+use coordinator::{Account, Claimant, Coordinator, Write};
 use network::Network;
 use node::Node;
 use pivotwell_planner::{Capacity, Planner};
@@ -38,6 +38,10 @@ pub struct Scenario {
     /// The most faults that strike coordinators or the catalog. With any, there are two
     /// coordinators, and the queries can be taken over.
     pub troubles: u32,
+    /// Whether a trouble may also take the catalog's latest commits back.
+    pub failovers: bool,
+    /// Whether clients say which rows they have, and not only how many.
+    pub checkpoints: bool,
     pub strike: fn(&mut Random) -> Strike,
     pub poison: Option<Poison>,
     /// The longest that a task takes on a healthy worker, in milliseconds.
@@ -57,6 +61,8 @@ impl Scenario {
             cases: (0..random.random_range(1..=3)).map(|_| Builder::random_case(random)).collect(),
             faults: random.random_range(0..=5),
             troubles: 0,
+            failovers: false,
+            checkpoints: true,
             strike: Strike::random,
             poison: None,
             longest_task: *[5, 50, 400].choose(random).unwrap_or(&5),
@@ -96,7 +102,7 @@ enum Happening {
     TakeOver {
         query: QueryId,
         left: usize,
-        adopting: Option<u32>,
+        by: Claimant,
     },
     Wake {
         at: usize,
@@ -148,6 +154,7 @@ pub struct World {
     pages: BTreeMap<(QueryId, Rows), AttemptId>,
     recoverable: bool,
     troubles_left: u32,
+    failovers: bool,
     nodes: Vec<Node>,
     network: Network,
     /// The node and the coordinator of each incarnation, by [`WorkerId`].
@@ -164,8 +171,9 @@ pub struct World {
 
 impl World {
     pub fn new(scenario: Scenario, random: Random) -> Self {
-        let Scenario { workers, slots, cases, faults, troubles, strike, poison, longest_task } =
+        let Scenario { workers, slots, faults, troubles, strike, poison, longest_task, .. } =
             scenario;
+        let Scenario { cases, failovers, checkpoints, .. } = scenario;
         let mut world = Self {
             fate: Random::seed_from_u64(random.clone().random()),
             random,
@@ -178,6 +186,7 @@ impl World {
             pages: BTreeMap::new(),
             recoverable: troubles > 0,
             troubles_left: troubles,
+            failovers,
             nodes: (0..workers).map(|_| Node::new(slots)).collect(),
             network: Network::default(),
             incarnations: Vec::new(),
@@ -203,7 +212,7 @@ impl World {
             let arrival = Duration::from_millis(world.random.random_range(10..50));
             let (user, program, recoverable) =
                 (format!("user {}", query.0 % 2), Default::default(), world.recoverable);
-            world.accounts.push(Account::new((*planner).clone(), user.clone()));
+            world.accounts.push(Account::new((*planner).clone(), user.clone(), checkpoints));
             world.witnesses.push(Witness::new(case, (*planner).clone()));
             let event = Event::Submitted { query, user, planner, program, recoverable };
             world.at(arrival, Happening::ToScheduler { at: 0, event });
@@ -269,8 +278,8 @@ impl World {
             Happening::Write { by, term, write } => return self.commit(by, term, write),
             Happening::Read { at, term, through } => return self.read(at, term, through),
             Happening::Desert { at } => self.desert(at),
-            Happening::TakeOver { query, left, adopting } => {
-                return self.take_over(query, left, adopting);
+            Happening::TakeOver { query, left, by } => {
+                return self.take_over(query, left, by);
             }
             Happening::Wake { at } => {
                 let backlog = self.coordinators[at].backlog.take();
@@ -383,7 +392,7 @@ impl World {
                 self.at(time, Happening::Collect { at, term, attempt, exchange, holder });
                 self.perhaps_strike(0.05);
             }
-            Action::Release { query, attempt, rows_streamed } => {
+            Action::Release { query, attempt, rows_streamed, checkpoint } => {
                 let term = term(query);
                 let rows = coordinator.collected.remove(&(query, attempt));
                 let rows = rows.ok_or("a slice was released before it was held, or twice")?;
@@ -391,7 +400,7 @@ impl World {
                 if sent.is_some_and(|earlier| earlier != attempt) {
                     self.coverage.note("a page was computed again");
                 }
-                self.send_page(at, term, rows, rows_streamed)?;
+                self.send_page(at, term, rows, rows_streamed, checkpoint)?;
                 self.perhaps_trouble(at, 0.1);
             }
             Action::Discard { query, attempt } => {

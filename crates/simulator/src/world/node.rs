@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pivotwell_protocol::{
     AttemptId, Blocks, Bytes, Error, ExchangeId, Failure, Finished, Heartbeat, Hello, LinkHealth,
-    Manifest, Order, QueryId, Report, Task, Term, Wear, WorkerId,
+    Manifest, Order, Owners, QueryId, Report, Task, Term, Wear, WorkerId,
 };
 use pivotwell_scheduler::Event;
 use rand::{RngExt, SeedableRng};
@@ -33,7 +33,7 @@ pub struct Node {
     up: bool,
     streams: BTreeMap<WorkerId, Stream>,
     /// The latest term of each query that it has heard of, and the stream that it is open on.
-    terms: BTreeMap<QueryId, (Term, WorkerId)>,
+    terms: BTreeMap<QueryId, (Term, WorkerId, Owners)>,
     manifests: BTreeMap<(QueryId, ExchangeId), Arc<Manifest>>,
     outputs: BTreeMap<OutputKey, Rc<Stored>>,
     running: BTreeMap<(QueryId, AttemptId), (WorkerId, Outcome)>,
@@ -214,7 +214,7 @@ impl World {
         let stops = self.random.random_bool(0.7);
         let state = &mut self.nodes[node];
         match order {
-            Order::Open { term, .. } => self.open(node, worker, term),
+            Order::Open { term, owners, .. } => self.open(node, worker, term, owners),
             Order::Seal { query, manifest } if state.is_open(query, worker) => {
                 if manifest.only.is_some() {
                     self.coverage.note("a manifest came as an excerpt");
@@ -268,14 +268,19 @@ impl World {
         }
     }
 
-    fn open(&mut self, node: usize, worker: WorkerId, term: Term) {
+    fn open(&mut self, node: usize, worker: WorkerId, term: Term, owners: Owners) {
         let (query, state) = (term.query, &mut self.nodes[node]);
-        if let Some(&(later, _)) = state.terms.get(&query).filter(|it| it.0.epoch > term.epoch) {
+        if let Some(&(later, ..)) = state.terms.get(&query).filter(|it| it.0.epoch > term.epoch) {
             self.coverage.note("a worker refused an earlier owner");
             self.report(worker, Report::Taken(later));
             return;
         }
-        let displaced = state.terms.insert(query, (term, worker));
+        if state.terms.get(&query).is_some_and(|it| it.2.contradict(&owners)) {
+            self.coverage.note("a worker refused an epoch that was given out twice");
+            self.report(worker, Report::Forked(term));
+            return;
+        }
+        let displaced = state.terms.insert(query, (term, worker, owners));
         if term.epoch == 0 {
             return;
         }
@@ -284,7 +289,7 @@ impl World {
         let held =
             state.outputs.keys().filter(|key| key.0 == query && key.1 < term.first_attempt());
         let attempts: Vec<_> = held.map(|key| key.1).collect();
-        if let Some((_, earlier)) = displaced {
+        if let Some((_, earlier, _)) = displaced {
             self.report(earlier, Report::Taken(term));
         }
         self.report(worker, Report::Holding { term, attempts });

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use arrow_flight::FlightData;
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use pivotwell_protocol::{Error, Result, Rows, SqlState};
+use pivotwell_protocol::{Bookmark, Error, Result, Rows, SqlState};
 use tokio::sync::mpsc;
 
 use super::{Delivery, Next};
@@ -76,11 +76,11 @@ impl Delivery {
     /// How the answer ended, or `None` if the reader went first.
     pub(super) async fn read(
         &self,
-        from: u64,
+        from: Bookmark,
         confirmations: Option<Confirmations>,
         out: mpsc::Sender<FlightData>,
     ) -> Option<Result<()>> {
-        let (sent, is_trusting) = (AtomicU64::new(from), confirmations.is_none());
+        let (sent, is_trusting) = (AtomicU64::new(from.rows.0), confirmations.is_none());
         let listening = async {
             let Some(mut confirmations) = confirmations else { return pending().await };
             loop {
@@ -94,7 +94,7 @@ impl Delivery {
         tokio::select! {
             () = out.closed() => None,
             ending = listening => ending,
-            ending = self.send(&sent, is_trusting, &out) => Some(ending),
+            ending = self.send(&sent, is_trusting, from.checkpoint.is_some(), &out) => Some(ending),
         }
     }
 
@@ -118,6 +118,7 @@ impl Delivery {
         &self,
         sent: &AtomicU64,
         is_trusting: bool,
+        wants_checkpoints: bool,
         out: &mpsc::Sender<FlightData>,
     ) -> Result<()> {
         let (backlog, mut at) = (&mut *self.backlog.lock().await, sent.load(Relaxed));
@@ -141,7 +142,11 @@ impl Delivery {
             }
             backlog.forget(at.min(*confirmed.borrow_and_update()));
             if let Some((page, skip)) = backlog.page_after(at) {
-                let end = self.page_end(at).map(|end| end.to_string());
+                let end = self.receipts.as_ref().and_then(|it| it.page_after(at));
+                let end = end.map(|(end, checkpoint)| match wants_checkpoints {
+                    true => format!("{end}/{}", checkpoint.0),
+                    false => end.to_string(),
+                });
                 let message = page.after(skip, &self.schema)?;
                 next = Some(
                     message.with_app_metadata(end.filter(|_| !is_trusting).unwrap_or_default()),

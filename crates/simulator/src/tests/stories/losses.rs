@@ -1,6 +1,6 @@
 //! What cannot be computed again, while its holders and its coordinators come and go.
 
-use pivotwell_protocol::{SqlState, Term};
+use pivotwell_protocol::{Bookmark, SqlState, Term};
 use pivotwell_scheduler::Replayed;
 
 use super::*;
@@ -57,8 +57,9 @@ impl Story {
     fn change_hands(&mut self) {
         self.epoch += 1;
         let (planner, client) = (self.origin.clone(), self.client);
+        let from = Some(Bookmark { rows: client, checkpoint: None });
         let replayed =
-            Replayed::new(self.term(), planner, Default::default(), &self.journal, Some(client));
+            Replayed::new(self.term(), 0, planner, Default::default(), &self.journal, from);
         self.scheduler = Scheduler::new(Limits::default());
         (self.running, self.released) = Default::default();
         self.step(Event::TakenOver { user: String::new(), query: Box::new(replayed.unwrap()) });

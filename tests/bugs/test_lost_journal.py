@@ -1,0 +1,132 @@
+"""The catalog loses the end of a query's journal, and nothing tells the coordinators."""
+
+import contextlib
+import copy
+import itertools
+import time
+
+import psycopg
+import pyarrow
+import pyarrow.flight
+import pytest
+
+from harness import flight
+from harness.cluster import Cluster, Node, wait_until
+from harness.postgres import Postgres
+from harness.shell import Shell
+from tests.bugs.test_failover import LONG, ROWS, await_service
+from tests.bugs.test_storage import run
+
+LOST = "40001.*lost a part of the query's journal"
+
+
+@contextlib.contextmanager
+def started(folder):
+    """The server hides its timeline, by which a failover would show."""
+    with contextlib.closing(Postgres()) as postgres:
+        in_database(postgres, "ALTER FUNCTION pg_walfile_name RENAME TO hidden")
+        options = {"workers": 4, "slots": 2, "memory": "512MiB", "coordinators": 2}
+        with Cluster(folder, catalog="sqlite", flags=["--catalog", postgres.url], **options) as it:
+            yield it, postgres
+
+
+class Reader:
+    """Goes on from its next row, with a checkpoint unless that begins as `None`."""
+
+    def __init__(self, cluster: Cluster, checkpoint: int | None):
+        self._first, self.numbers, self.checkpoint = flight.bare(cluster), [], checkpoint
+        self._first.get_flight_info(flight.query(LONG))
+        ((self.query_id,),) = run(cluster, "SELECT min(query_id) FROM system.queries")
+
+    def read(self, at: Node, until: int = ROWS + 1) -> None:
+        self._client = pyarrow.flight.connect(f"grpc://{at.doors['flight']}")
+        ticket = flight.ticket(self.query_id, len(self.numbers), self.checkpoint)
+        descriptor = pyarrow.flight.FlightDescriptor.for_command(ticket)
+        self._call = writer, chunks = self._client.do_exchange(descriptor)
+        for chunk in chunks:
+            self.numbers += chunk.data[0].to_pylist()
+            if self.checkpoint is not None:
+                self.checkpoint = int(chunk.app_metadata.to_pybytes().split(b"/")[1])
+            writer.write_metadata(str(len(self.numbers)).encode())
+            if len(self.numbers) >= until:
+                return
+
+
+def in_database(postgres: Postgres, sql: str, *values) -> list[tuple]:
+    with psycopg.connect(postgres.url) as database:
+        cursor = database.execute(sql, values)
+        return cursor.fetchall() if cursor.description else []
+
+
+def last_part(postgres: Postgres) -> int:
+    return in_database(postgres, "SELECT max(part) FROM journals")[0][0]
+
+
+def cut_journal(postgres: Postgres, after: int) -> None:
+    in_database(postgres, "DELETE FROM journals WHERE part > %s", after)
+
+
+def await_adoption(cluster: Cluster, adopter: Node) -> None:
+    """It then has time to make pages of its own, beyond the client's count of rows."""
+    await_service(cluster, adopter)
+    cluster.addresses = adopter.doors
+    wait_until(lambda: run(cluster, "SELECT 1 FROM system.queries WHERE takeovers > 0"), "adoption")
+    time.sleep(5)
+
+
+@pytest.mark.parametrize("checkpoint", [None, 0])
+def test_p55_no_client_goes_on_with_pages_that_an_adopter_has_made(tmp_path, checkpoint):
+    with started(tmp_path) as (cluster, postgres):
+        (owner, other), reader = cluster.coordinators, Reader(cluster, checkpoint)
+        reader.read(owner, until=1000)
+        postgres.lag()
+        reader.read(owner, until=ROWS // 2)
+        owner.kill()
+        postgres.fail_over()
+        await_adoption(cluster, other)
+        with pytest.raises(pyarrow.ArrowException, match=LOST):
+            reader.read(other)
+        ended = f"SELECT state, sqlstate FROM system.queries WHERE query_id = {reader.query_id}"
+        assert run(cluster, ended) == [("failed", "40001")]
+
+
+def test_p55_no_client_goes_on_with_pages_that_were_made_for_a_stale_request(tmp_path):
+    """The count of rows cannot tell. The coordinator that has those pages is asked itself."""
+    with started(tmp_path) as (cluster, postgres):
+        (owner, other), reader = cluster.coordinators, Reader(cluster, 0)
+        reader.read(owner, until=1000)
+        stale, part = copy.copy(reader), last_part(postgres)
+        stale.numbers = list(reader.numbers)
+        reader.read(owner, until=ROWS // 2)
+        owner.kill()
+        cut_journal(postgres, after=part)
+        stale.read(other, until=len(reader.numbers) - 10_000)
+        with pytest.raises(pyarrow.ArrowException, match=LOST):
+            reader.read(other)
+
+
+def test_p55_the_shell_fails_and_prints_no_row_twice(tmp_path):
+    with started(tmp_path) as (cluster, postgres), Shell(cluster.coordinators, LONG) as shell:
+        rows = shell.rows(int, len)
+        printed, part = [next(rows)], last_part(postgres)
+        printed += itertools.islice(rows, ROWS // 2)
+        cluster.coordinator.kill()
+        cut_journal(postgres, after=part)
+        await_adoption(cluster, cluster.coordinators[1])
+        with pytest.raises(RuntimeError, match=LOST):
+            for row in rows:
+                printed.append(row)
+        assert len(set(printed)) == len(printed)
+
+
+@pytest.mark.parametrize("checkpoint", [None, 0])
+def test_p55_a_client_goes_on_if_the_journal_has_all_that_it_was_given(tmp_path, checkpoint):
+    with started(tmp_path) as (cluster, postgres):
+        (owner, other), reader = cluster.coordinators, Reader(cluster, checkpoint)
+        reader.read(owner, until=1000)
+        postgres.lag()
+        owner.kill()
+        postgres.fail_over()
+        await_adoption(cluster, other)
+        reader.read(other)
+        assert sorted(reader.numbers) == list(range(1, ROWS + 1))
