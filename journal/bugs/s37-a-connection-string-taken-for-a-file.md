@@ -17,4 +17,4 @@ keywords of a connection string and `=`. The refusal quotes none of it.
 **Second try.** Five more ways to name a server. Spaces around `=` are refused. A connection string that begins with a rarer keyword, one like
 `Host=…;Password=…`, a scheme in capitals with one slash and `user:password@host:port` were still taken for files. That is left.
 
-**Still open:** [s48](s48-rarer-ways-to-name-a-server.md).
+**Mended later:** [s48](s48-rarer-ways-to-name-a-server.md).

@@ -1,4 +1,4 @@
-# s48: some ways to name a catalog's server make a file with the password in its name (open)
+# s48: some ways to name a catalog's server make a file with the password in its name
 
 **How it shows.** `--catalog` makes a SQLite file of `connect_timeout=5 host=db password=secret`, `Host=db;Password=secret`, `POSTGRES:/u:secret@db`
 and `u:secret@db:5432`. The server gets nothing.
@@ -7,6 +7,10 @@ and `u:secret@db:5432`. The server gets nothing.
 
 **Cause.** Whatever does not begin with a known scheme, or with one of eight keywords, is a path.
 
-**Tried.** Nothing since s37. The tester proposed to refuse any location that holds `password=`, in either case, which would mend the first two.
+**Options.** To refuse any location that holds `password=` would mend only the first two. To refuse every `=` and `:` would lock out a cluster in `/data/env=prod`.
 
-**Test.** `test_s48_…` in `tests/bugs/test_remainders.py`, which is expected to fail.
+**Fix.** No file or folder is created whose name has `=` or `:`. Those that exist may have them.
+
+**Cost.** A folder with such a name must be made before a coordinator is given a new catalog in it.
+
+**Test.** `test_s48_…` in `tests/bugs/test_remainders.py`.

@@ -136,13 +136,14 @@ def test_s47_an_earlier_view_with_a_star_keeps_its_columns(tmp_path):
         assert as_user(cluster, "root", "SELECT n FROM star") == [(1,)]
 
 
-@known_issue("some ways to name a catalog's server make a file with the password in its name")
 @pytest.mark.parametrize(
     "server",
     [
         "connect_timeout=5 host=127.0.0.1 port=1 password=hunter2",
         "Host=127.0.0.1;Port=1;Password=hunter2",
         "ada:hunter2@127.0.0.1:1",
+        "ada:hunter2@127.0.0.1:1/pivotwell",
+        "POSTGRES:/ada:hunter2@127.0.0.1",
     ],
 )
 def test_s48_no_rarer_way_to_name_a_server_is_taken_for_a_file(tmp_path, server):
@@ -150,7 +151,8 @@ def test_s48_no_rarer_way_to_name_a_server_is_taken_for_a_file(tmp_path, server)
         backup = back_up(cluster)
     (here := tmp_path / "here").mkdir()
     command = [paths.PROGRAM, "restore", "--catalog", server, "--from", backup]
-    subprocess.run(command, cwd=here, capture_output=True, timeout=60)
+    said = subprocess.run(command, cwd=here, capture_output=True, text=True, timeout=60).stderr
+    assert "URL is not valid" in said and "hunter2" not in said
     assert not list(here.iterdir())
 
 

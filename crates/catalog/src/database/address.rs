@@ -2,6 +2,8 @@
 //!
 //! No part of the password is in any error, whatever characters it has.
 
+use std::path::Path;
+
 use itertools::Itertools;
 use percent_encoding::percent_decode_str;
 use pivotwell_protocol::{Error, Result, SqlState};
@@ -63,11 +65,15 @@ pub fn place(config: &Config) -> String {
 }
 
 /// Not if it looks like any way to name a server, be it `psql`'s `host=… password=…` or a URL with a slip.
+/// Every such way has a `=` or a `:`, so no file or folder with one is created. Those that exist may have them.
 pub fn is_path(location: &str) -> bool {
     const KEYWORDS: [&str; 8] =
         ["host", "hostaddr", "port", "dbname", "user", "password", "service", "sslmode"];
     let start = |mark| location.split_once(mark).map_or("", |(start, _)| start.trim());
-    !location.contains("://")
+    let missing = Path::new(location).ancestors().take_while(|it| it.symlink_metadata().is_err());
+    let mut new_names = missing.filter_map(|it| it.file_name()?.to_str());
+    !new_names.any(|name| name.contains(['=', ':']))
+        && !location.contains("://")
         && !["postgres", "postgresql"].contains(&start(':'))
         && !KEYWORDS.contains(&start('='))
 }
@@ -102,7 +108,8 @@ fn split(url: &str) -> Result<(&str, &str, &str)> {
 pub(super) fn invalid() -> Error {
     Error::new(SqlState::INVALID_PARAMETER_VALUE, "the catalog's URL is not valid").with_hint(
         "Write postgres://user:password@host:port/database?option=value, with only options that \
-         psql knows. Write any @, / or ? in the password as %40, %2F or %3F.",
+         psql knows. Write any @, / or ? in the password as %40, %2F or %3F. If you meant a file, \
+         no new file or folder of its path may have = or : in its name.",
     )
 }
 
@@ -126,6 +133,17 @@ mod tests {
             assert_eq!(error, Some(invalid()));
         }
         assert!(has_password("postgres://db/all?password=x") && !has_password("postgres://a@db:5"));
+    }
+
+    #[test]
+    fn s48_only_what_exists_may_have_the_marks_of_a_server_in_its_name() {
+        for server in ["Host=db;Password=x", "POSTGRES:/u:x@db", "u:x@db:5432/all", "a=b/../c.db"] {
+            assert!(!is_path(server), "{server}");
+        }
+        let folder = tempfile::Builder::new().prefix("env=prod:").tempdir().unwrap();
+        std::fs::write(folder.path().join("old=1.db"), "").unwrap();
+        let is_file = |name| is_path(folder.path().join(name).to_str().unwrap());
+        assert_eq!(["old=1.db", "new/catalog.db", "new=1.db"].map(is_file), [true, true, false]);
     }
 
     #[test]
