@@ -21,4 +21,4 @@ It gives out the ids since it was copied again.
 **Second try.** One backup was restored three times, and the ids rose each time. Those of 14 digits worked in pg_stat_activity and CANCEL QUERY, from
 another coordinator.
 
-**Still open:** [p50](p50-a-catalog-put-back-by-hand.md).
+**Mended later:** [p50](p50-a-catalog-put-back-by-hand.md).

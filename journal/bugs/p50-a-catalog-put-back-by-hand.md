@@ -1,4 +1,4 @@
-# p50: a catalog's file that is put back by hand gives out query ids again (open)
+# p50: a catalog's file that is put back by hand gives out query ids again
 
 **How it shows.** A copy of the SQLite file, not made by `pivotwell backup`, is put in its place. If it lacks no change to a table, a view or a user,
 the queries since the copy are forgotten and their ids are used again.
@@ -7,6 +7,9 @@ the queries since the copy are forgotten and their ids are used again.
 
 **Cause.** The nodes remember commits and not query ids, so such a file is the latest for all that they know.
 
-**Tried.** The fix of p45 covers `restore`, `RECOVER` and `ACCEPT`. Nothing was tried for this case.
+**Fix.** Each block of 1,000 ids but a new catalog's first catches up with the clock, in steps of 0.1 ms. To do so only at a start would have
+missed a failover that does not show, after which the coordinators go on running.
 
-**Test.** `test_p50_…` in `tests/bugs/test_remainders.py`, which is expected to fail.
+**Cost.** An id has 14 digits after the first restart, the first 1,000 queries, or the start of a second coordinator. Each block takes two more reads.
+
+**Test.** `test_p50_…` in `tests/bugs/test_remainders.py`.

@@ -156,9 +156,8 @@ def test_s48_no_rarer_way_to_name_a_server_is_taken_for_a_file(tmp_path, server)
     assert not list(here.iterdir())
 
 
-@known_issue("a catalog's file that is put back by hand gives out query ids again", strict=False)
 def test_p50_a_file_that_is_put_back_by_hand_gives_out_no_id_again(tmp_path):
-    """The bug does not show if anything is committed after the copy."""
+    """Nothing is committed after the copy, so no node can tell that it is old."""
     with started(tmp_path, catalog="sqlite") as cluster:
         snapshot(cluster, old := tmp_path / "old.db")
         given = []

@@ -104,6 +104,8 @@ pub(crate) struct QueryIds {
 }
 
 impl QueryIds {
+    /// A catalog may have been put back without anybody knowing, so the ids catch up with the clock
+    /// each time. Only the first of a new catalog do not, which keeps them short on a new cluster.
     pub fn reserve(database: &Database) -> Result<Self> {
         let reserve = |db: &Transaction| {
             let first = "INSERT INTO counters SELECT 'timeline', timeline()
@@ -111,7 +113,9 @@ impl QueryIds {
             let later = "UPDATE counters SET value = timeline()
                          WHERE name = 'timeline' AND value <> timeline()";
             let failovers = db.execute(first, &[]).and_then(|_| db.execute(later, &[]))?;
-            db.advance(QUERY_IDS, failovers * IDS_SKIPPED_AT_A_FAILOVER + IDS_RESERVED_AT_ONCE)
+            let behind = if db.counter(QUERY_IDS)? > 0 { ids_behind_the_clock(db)? } else { 0 };
+            let skipped = behind.max(failovers * IDS_SKIPPED_AT_A_FAILOVER);
+            db.advance(QUERY_IDS, skipped + IDS_RESERVED_AT_ONCE)
         };
         let end = database.write_rows(Durability::Now, reserve)? + 1;
         Ok(Self { unused: end - IDS_RESERVED_AT_ONCE..end, reserved_at: Instant::now() })
@@ -130,9 +134,13 @@ impl QueryIds {
 /// It may go back to the same moment more than once, so the ids catch up with the clock.
 pub(crate) fn forget_running_queries(db: &Transaction) -> Result<()> {
     db.execute("DELETE FROM journals", &[])?;
-    let now = db.value::<u64>("SELECT now_micros()", &[])?.unwrap_or(0);
-    let behind = (now / MICROS_AN_ID).saturating_sub(db.counter(QUERY_IDS)?);
+    let behind = ids_behind_the_clock(db)?;
     db.advance(QUERY_IDS, if behind > 0 { behind } else { IDS_SKIPPED_AT_A_FAILOVER }).map(drop)
+}
+
+fn ids_behind_the_clock(db: &Transaction) -> Result<u64> {
+    let now = db.value::<u64>("SELECT now_micros()", &[])?.unwrap_or(0);
+    Ok((now / MICROS_AN_ID).saturating_sub(db.counter(QUERY_IDS)?))
 }
 
 impl Catalog {
