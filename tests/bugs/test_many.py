@@ -67,13 +67,15 @@ def restart(cluster: Cluster, workers: list[Node]) -> None:
 
 
 def write_across_a_lost_zone(folder: Path, each: int) -> list[tuple]:
-    with running(folder, 2 * each) as (cluster, client):
-        for number, worker in enumerate(cluster.workers):
+    """A write needs two zones. The third has one worker, which must be found among all the lost."""
+    with running(folder, 2 * each + 1) as (cluster, client):
+        for number, worker in enumerate(cluster.workers[:-1]):
             worker.command += ["--zone", f"zone-{number % 2}"]
+        cluster.workers[-1].command += ["--zone", "zone-2"]
         restart(cluster, cluster.workers)
 
         def lose_a_zone() -> None:
-            for worker in cluster.workers[::2]:
+            for worker in cluster.workers[:-1:2]:
                 os.kill(worker.pid, signal.SIGKILL)
 
         timer = threading.Timer(0.5, lose_a_zone)

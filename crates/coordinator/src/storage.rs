@@ -20,6 +20,7 @@ mod reading;
 mod rounds;
 mod witnesses;
 mod writing;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;

@@ -322,7 +322,9 @@ impl Storage {
             let long_gone = since.is_some_and(|since| since.elapsed() > self.0.repair_after);
             asked.keeper && long_gone && !listed.contains(disk) && !all.disks[disk].retiring
         };
-        let gone: Vec<_> = all.disks.keys().filter(is_spent).copied().collect();
+        let mut gone: Vec<_> = all.disks.keys().filter(is_spent).copied().collect();
+        let awaited = super::zones::awaited(&asked.members, all);
+        gone.retain(|disk| !awaited.contains(disk));
         if !(seen.is_empty() && gone.is_empty() || self.0.witnesses.awaits_disks()) {
             self.0.catalog.note_disks(&seen, &gone)?;
         }

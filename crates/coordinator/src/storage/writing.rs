@@ -1,7 +1,7 @@
 //! Turns the files of a write into a part of a table, all at once or not at all.
 //!
 //! 1. Each holder is asked whether it still has its copies, since a long write outlives disks. Those
-//!    that are gone are made again.
+//!    that are gone are made again, and a file whose copies share one zone gets one in another.
 //! 2. The catalog commits, unless something has happened to a holder since. Then step 1 is repeated.
 //! 3. The holders and most other disks are told of the commit, so that no older catalog can take the files for orphans.
 //!
@@ -17,12 +17,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pivotwell_catalog::{Checked, Manifests};
 use pivotwell_protocol::{
     DiskId, Error, File, FileId, FileReply, FileRequest, Holder, Result, SqlState, Stored,
-    TableTarget, Target, Urgency, WriteId, WrittenFile, around, take_apart,
+    TableTarget, Target, Urgency, WriteId, WrittenFile, around, count_zones, take_apart,
 };
 
-use super::Storage;
 use super::disk_registry::{DiskRegistry, Member};
 use super::reading::holders_of;
+use super::{Storage, zones};
 
 /// A write waits this long for a worker that it cannot do without. It waits longer for one that is
 /// still connected, and if there is none at all.
@@ -220,6 +220,7 @@ impl Write {
         let stays = |it: &Arc<Holder>| manifests.disks.get(&it.disk).is_some_and(|it| !it.retiring);
         let mut disks = self.storage.0.disk_registry.borrow().writable();
         disks.retain(stays);
+        let zones = zones::needed(&self.storage.0.disk_registry.borrow().members, &manifests);
         let (mut secured, mut short) = (files.to_vec(), Vec::new());
         for written in &mut secured {
             let mut source = written.file.clone();
@@ -238,14 +239,20 @@ impl Write {
                 return Err(Error::new(SqlState::IO_ERROR, message));
             }
             stored.holders.retain(stays);
-            if stored.holders.len() < self.target.copies {
-                short.push(self.copy_again(source.into(), stored, &disks));
+            if !self.is_safe(stored, zones) {
+                short.push(self.copy_again(source.into(), stored, &disks, zones));
             }
         }
         stream::iter(short).buffer_unordered(COPIES_AT_ONCE).try_collect::<()>().await?;
         files.clone_from_slice(&secured);
         self.checked_at.store(manifests.revision, Relaxed);
         Ok(())
+    }
+
+    /// Whether the file has its copies, in as many of the `zones` needed as they can be in.
+    fn is_safe(&self, stored: &Stored, zones: usize) -> bool {
+        stored.holders.len() >= self.target.copies
+            && count_zones(stored.holders.iter().map(Arc::as_ref)) >= zones.min(self.target.copies)
     }
 
     /// Adds the holders that the keeper has given to its files.
@@ -293,6 +300,7 @@ impl Write {
         source: Arc<File>,
         stored: &mut Stored,
         disks: &[Arc<Holder>],
+        zones: usize,
     ) -> Result<()> {
         let TableTarget { table, copies, .. } = &self.target;
         let (mut failure, mut failures) = (too_few_workers(table, *copies, disks.len()), 0);
@@ -302,6 +310,10 @@ impl Write {
         };
         candidates.retain(|disk| stored.holders.iter().all(|holder| holder.disk != disk.disk));
         while let Some(disk) = take_apart(&mut candidates, &stored.holders) {
+            let adds_no_zone = stored.holders.iter().any(|it| it.shares_a_zone_with(&disk));
+            if stored.holders.len() >= *copies && adds_no_zone {
+                break;
+            }
             // A disk that has fallen silent since is not waited for.
             if !self.storage.0.disk_registry.borrow().serves(disk.disk) {
                 failures += 1;
@@ -320,11 +332,14 @@ impl Write {
                         .with_detail(format!("{}: {error}.", disk.name));
                 }
             }
-            if stored.holders.len() == *copies {
+            if self.is_safe(stored, zones) {
+                // The newest copy is the one in another zone. One too many is left to the keeper.
+                stored.holders.drain(..stored.holders.len() - *copies);
                 return Ok(());
             }
         }
-        Err(failure)
+        let lacks_a_zone = stored.holders.len() >= *copies && failure.state != SqlState::DISK_FULL;
+        Err(if lacks_a_zone { too_few_zones(table, &stored.holders[0]) } else { failure })
     }
 
     async fn ask(&self, holder: &Holder, request: FileRequest) -> Result<FileReply> {
@@ -353,6 +368,15 @@ pub(super) fn by_holder(files: &[WrittenFile]) -> BTreeMap<DiskId, (Arc<Holder>,
         }
     }
     held
+}
+
+fn too_few_zones(table: &str, holder: &Holder) -> Error {
+    let zone = holder.zone.as_deref().unwrap_or(&holder.name);
+    let message = format!("the copies of \"{table}\" need two zones, and only \"{zone}\" answers");
+    Error::new(SqlState::INSUFFICIENT_RESOURCES, message).with_hint(
+        "Nothing has changed. Start a worker in another zone. If the others are lost for good, \
+         retire each of their workers with ALTER WORKER 'name' RETIRE.",
+    )
 }
 
 fn too_few_workers(table: &str, copies: usize, active: usize) -> Error {

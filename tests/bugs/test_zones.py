@@ -1,0 +1,72 @@
+"""A write is confirmed only when its rows would outlive any one zone."""
+
+import concurrent.futures
+import contextlib
+import shutil
+import time
+
+import psycopg
+import pytest
+
+from harness.cluster import wait_until
+from tests.bugs.test_recovery import started
+from tests.bugs.test_storage import run
+
+ROWS = "SELECT n FROM t ORDER BY n"
+
+
+@contextlib.contextmanager
+def in_zones(folder, zones: str):
+    """A cluster with the table `t`, and the workers of zone `a` and those of the others."""
+    placed = "SELECT count(*) FROM system.workers WHERE state = 'active' AND zone IS NOT NULL"
+    with started(folder, workers=len(zones)) as cluster:
+        for worker, zone in zip(cluster.workers, zones, strict=True):
+            worker.command += ["--zone", zone]
+            cluster.restart(worker)
+        wait_until(lambda: run(cluster, placed) == [(len(zones),)], "the zones")
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        yield cluster, cluster.workers[: zones.count("a")], cluster.workers[zones.count("a") :]
+
+
+def test_s49_a_write_waits_for_a_second_zone_and_then_outlives_the_first(tmp_path):
+    with (
+        in_zones(tmp_path, "aabb") as (cluster, near, far),
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        for worker in far:
+            worker.pause()
+        insert = pool.submit(run, cluster, "INSERT INTO t VALUES (2)")
+        time.sleep(12)
+        was_confirmed = insert.done()
+        for worker in far:
+            worker.resume()
+        insert.result()
+        for worker in near:
+            worker.kill()
+            shutil.rmtree(worker.dir)
+        assert not was_confirmed
+        assert run(cluster, ROWS) == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_s49_a_write_is_refused_while_only_one_zone_answers(tmp_path, restarts):
+    """A coordinator that has restarted has never heard of the other zone from its workers."""
+    with in_zones(tmp_path, "aaab") as (cluster, _, far):
+        far[0].kill()
+        if restarts:
+            cluster.restart(cluster.coordinator)
+            wait_until(lambda: cluster.active_workers() == 3, "the workers")
+        with pytest.raises(psycopg.errors.InsufficientResources, match="zone"):
+            run(cluster, "INSERT INTO t VALUES (2)")
+        assert run(cluster, ROWS) == [(1,)]
+        run(cluster, f"ALTER WORKER '{far[0].name}' RETIRE")
+        run(cluster, "INSERT INTO t VALUES (3)")
+        assert run(cluster, ROWS) == [(1,), (3,)]
+
+
+@pytest.mark.parametrize("zones", ["aaa", "aabc"])
+def test_s49_a_write_goes_on_where_no_zone_is_left_alone(tmp_path, zones):
+    with in_zones(tmp_path, zones) as (cluster, _, _):
+        cluster.workers[-1].kill()
+        run(cluster, "INSERT INTO t VALUES (2)")
+        assert run(cluster, ROWS) == [(1,), (2,)]
