@@ -62,14 +62,16 @@ impl Places {
     /// The address of a REST catalog, if it is allowed.
     pub fn catalog(&self, location: &str) -> Result<String> {
         let url = catalog_url(location)?;
-        let allows = |allowed: &Url| {
-            allowed.origin() == url.origin() && Path::new(url.path()).starts_with(allowed.path())
-        };
-        if self.catalogs.iter().any(allows) {
+        if self.catalogs.iter().any(|allowed| is_below(&url, allowed)) {
             return Ok(url.as_str().trim_end_matches('/').to_owned());
         }
         Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for {url}"))
             .with_hint("Start Pivotwell with --allow-path for the catalog, and for its buckets."))
+    }
+
+    /// If just one REST catalog is allowed.
+    pub fn only_catalog(&self) -> Option<&Url> {
+        self.catalogs.iter().all_equal_value().ok()
     }
 
     pub fn open(&self, file: &Arc<File>) -> Result<Arc<dyn Ranges>> {
@@ -119,8 +121,12 @@ impl std::fmt::Display for Place {
     }
 }
 
+pub(super) fn is_below(url: &Url, root: &Url) -> bool {
+    root.origin() == url.origin() && Path::new(url.path()).starts_with(root.path())
+}
+
 /// The text is not shown, since it may hold a password.
-fn catalog_url(text: &str) -> Result<Url> {
+pub(super) fn catalog_url(text: &str) -> Result<Url> {
     let is_plain = |url: &Url| {
         let has_more = url.password().or(url.query()).or(url.fragment()).is_some();
         ["http", "https"].contains(&url.scheme()) && url.username().is_empty() && !has_more

@@ -37,7 +37,7 @@ use reqwest::redirect::Policy;
 use tokio::sync::OnceCell;
 
 use self::extents::Extents;
-use self::login::Login;
+use self::login::{Login, Reach};
 use self::memory::Reserve;
 use self::normal_form::NormalForm;
 use super::access::{Place, Places};
@@ -48,14 +48,6 @@ const CATALOG_TIMEOUT: Duration = Duration::from_secs(20);
 const CATALOG_TRIES: u32 = 4;
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const MANIFESTS_AT_ONCE: usize = 64;
-
-/// The catalog's properties that come from the coordinator's environment.
-const SECRETS: [(&str, &str); 4] = [
-    ("token", "PIVOTWELL_ICEBERG_TOKEN"),
-    ("credential", "PIVOTWELL_ICEBERG_CREDENTIAL"),
-    ("oauth2-server-uri", "PIVOTWELL_ICEBERG_OAUTH2_SERVER_URI"),
-    ("scope", "PIVOTWELL_ICEBERG_SCOPE"),
-];
 
 /// What is kept between queries: the login, and what has been read of the latest version.
 #[derive(Default)]
@@ -304,17 +296,15 @@ async fn ask_catalog(url: &str, name: &Iceberg, lister: &Lister) -> Result<Table
 }
 
 async fn connect(url: &str, name: &Iceberg, lister: &Lister) -> Result<RestCatalog> {
-    let secrets = SECRETS.iter().map(|(key, variable)| (*key, std::env::var(variable).ok()));
+    let (reach, secrets) = Reach::of(url, lister.places.clone())?;
     let given = [("uri", Some(url.to_owned())), ("warehouse", name.warehouse.clone())];
-    let properties = secrets.chain(given).filter_map(|(key, it)| Some((key.to_owned(), it?)));
+    let properties =
+        secrets.into_iter().chain(given).filter_map(|(key, it)| Some((key.to_owned(), it?)));
     let properties: HashMap<_, _> = properties.collect();
-    let login = Login::new(url, &properties, lister.places.clone());
-    let places = lister.places.clone();
-    let redirects = Policy::custom(move |redirect| {
-        match places.catalog(&redirect.url()[..url::Position::AfterPath]) {
-            Ok(_) => Policy::default().redirect(redirect),
-            Err(_) => redirect.stop(),
-        }
+    let login = Login::new(url, &properties, reach.clone());
+    let redirects = Policy::custom(move |redirect| match reach.check(redirect.url().as_str()) {
+        Ok(()) => Policy::default().redirect(redirect),
+        Err(_) => redirect.stop(),
     });
     let client = reqwest::Client::builder().redirect(redirects).build().map_err(Error::internal)?;
     let builder = RestCatalogBuilder::default().with_client(client).with_storage_factory(Arc::new(
@@ -336,7 +326,8 @@ fn unanswered(url: &str, cause: &iceberg::Error) -> Error {
             format!("the Iceberg catalog {url} denied access"),
         )
         .with_hint(
-            "Give the coordinators PIVOTWELL_ICEBERG_TOKEN or PIVOTWELL_ICEBERG_CREDENTIAL.",
+            "Give the coordinators PIVOTWELL_ICEBERG_TOKEN or PIVOTWELL_ICEBERG_CREDENTIAL. If \
+             several catalogs are allowed, name the one that it is for in PIVOTWELL_ICEBERG_CATALOG.",
         ),
         _ => Error::new(SqlState::IO_ERROR, format!("could not ask the Iceberg catalog {url}")),
     };
