@@ -27,6 +27,7 @@ mod planning;
 mod prepared;
 mod query;
 mod quotas;
+mod replacing;
 mod request;
 mod resume;
 mod script;
@@ -118,10 +119,13 @@ pub enum Outcome {
     Done(Done),
 }
 
+#[derive(Default)]
 pub struct Done {
     /// How PostgreSQL sums the statement up.
     pub tag: String,
     pub releases: Vec<Release>,
+    /// What its author should know, though it is no error.
+    pub notice: Option<Error>,
 }
 
 /// Something that the protocol holds for the client, and must now let go of.
@@ -332,7 +336,9 @@ impl Session {
         self.identity = self.authorize(statement).await?;
         self.engine.logins.latest().inspect(|users| self.engine.quotas.catch_up(users));
         self.enter(statement).await?;
-        let done = |tag: &str, releases| Ok(Outcome::Done(Done { tag: tag.into(), releases }));
+        let done = |tag: &str, releases| {
+            Ok(Outcome::Done(Done { tag: tag.into(), releases, notice: None }))
+        };
         let tag = match statement.command.clone() {
             Command::Query(_) => {
                 let answer = self.select(statement, &statement.text, parameters, self.resumable);
@@ -386,7 +392,7 @@ impl Session {
                 let tag = if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" };
                 return done(tag, vec![Release::Answers(name)]);
             }
-            Command::Write => &self.write(statement, parameters).await?,
+            Command::Write => return self.write(statement, parameters).await.map(Outcome::Done),
             Command::Cancel(query) => self.cancel(query).await?,
             Command::Load(_) => &self.load(statement).await?,
             Command::Export(export) => &self.export(statement, *export).await?,

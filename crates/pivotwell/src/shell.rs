@@ -16,7 +16,7 @@ mod reminder;
 mod script;
 mod table;
 
-use std::io::{BufWriter, IsTerminal};
+use std::io::{BufWriter, IsTerminal, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -150,7 +150,12 @@ impl Shell {
         let outcome = self.client.run(statement, &mut write, &|it| reporter.say(it)).await;
         reporter.finish().await;
         match outcome {
-            Ok(()) => printer.finish(),
+            Ok(notice) => {
+                if let Some(notice) = notice {
+                    let _ = writeln!(std::io::stderr(), "NOTICE: {}", notice.message);
+                }
+                printer.finish()
+            }
             Err(error) => printer.abandon().and(Err(error)),
         }
     }

@@ -91,6 +91,8 @@ fn abridged(text: String) -> String {
 pub struct SqlState([u8; 5]);
 
 impl SqlState {
+    /// Of a notice.
+    pub const SUCCESSFUL_COMPLETION: Self = Self(*b"00000");
     pub const CONNECTION_FAILURE: Self = Self(*b"08006");
     pub const TRANSACTION_RESOLUTION_UNKNOWN: Self = Self(*b"08007");
     pub const PROTOCOL_VIOLATION: Self = Self(*b"08P01");

@@ -10,6 +10,7 @@ use crate::database::repeated;
 use crate::{Catalog, Durability, Statistics, Table, TableDefinition, Transaction, values};
 
 /// What a write does with its files.
+#[derive(Clone)]
 pub enum Change {
     Create {
         definition: TableDefinition,

@@ -253,7 +253,6 @@ const VARIABLES: &[Variable] = &[
             switch(it).is_some() || matches!(it, "local" | "remote_write" | "remote_apply")
         }),
     ),
-    // The rest govern what does not exist: notices, locks, functions, compiled code, policies and XML.
     remembered(
         "client_min_messages",
         "notice",
@@ -262,6 +261,7 @@ const VARIABLES: &[Variable] = &[
                 || matches!(it, "log" | "info" | "notice" | "warning" | "error" | "fatal" | "panic")
         }),
     ),
+    // The rest govern what does not exist: warnings, locks, functions, compiled code, policies and XML.
     remembered("escape_string_warning", "on", SWITCH),
     remembered("lock_timeout", "0", DURATION),
     remembered("check_function_bodies", "on", SWITCH),
@@ -383,6 +383,11 @@ impl Variables {
 
     pub fn time_zone(&self) -> Zone {
         self.time_zone.as_deref().and_then(Zone::named).unwrap_or_default()
+    }
+
+    pub fn wants_notices(&self) -> bool {
+        let level = self.show("client_min_messages").map(|it| it.1.to_ascii_lowercase());
+        !matches!(level.as_deref(), Ok("warning" | "error" | "fatal" | "panic"))
     }
 
     pub fn application_name(&self) -> &str {

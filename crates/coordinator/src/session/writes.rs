@@ -16,7 +16,7 @@ use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::{Tables, file_schema, grown};
 
 use super::history::Record;
-use super::{Engine, Interrupt, Parameter, Session, Statement};
+use super::{Done, Engine, Interrupt, Parameter, Session, Statement, replacing};
 use crate::driver::RunningQuery;
 use crate::storage::Write;
 
@@ -85,36 +85,49 @@ pub(super) struct Writer {
 }
 
 impl Session {
-    /// Returns PostgreSQL's tag.
     pub(super) async fn write(
         &mut self,
         statement: &Statement,
         parameters: Vec<Parameter>,
-    ) -> Result<String> {
+    ) -> Result<Done> {
         let plan =
             |session: &Self| session.request(statement, parameters.clone()).plan_write().boxed();
-        let (verb, rows) = self.stage(statement, plan).await?;
-        Ok(verb.map_or("CREATE TABLE".into(), |verb| format!("{verb} {rows}")))
+        let (verb, rows, notice) = self.stage(statement, plan).await?;
+        let tag = verb.map_or("CREATE TABLE".into(), |verb| format!("{verb} {rows}"));
+        Ok(Done {
+            tag,
+            notice: notice.filter(|_| self.variables.wants_notices()),
+            ..Done::default()
+        })
     }
 
     /// `COPY table FROM`. Returns PostgreSQL's tag.
     pub(super) async fn load(&mut self, statement: &Statement) -> Result<String> {
         let plan = |session: &Self| session.request(statement, Vec::new()).plan_write().boxed();
-        self.stage(statement, plan).await.map(|(_, rows)| format!("COPY {rows}"))
+        self.stage(statement, plan).await.map(|(_, rows, _)| format!("COPY {rows}"))
     }
 
-    /// Adds a write to the transaction. Returns the verb of its tag, and how many rows it wrote.
+    /// Adds a write to the transaction. Returns the verb of its tag, how many rows it wrote,
+    /// and any notice.
     async fn stage(
         &mut self,
         statement: &Statement,
         plan: impl Fn(&Self) -> BoxFuture<'static, Result<Option<Writing>>>,
-    ) -> Result<(Option<&'static str>, Rows)> {
+    ) -> Result<(Option<&'static str>, Rows, Option<Error>)> {
         let (writer, catalog) = (self.writer(statement).await?, self.engine.catalog().clone());
-        let (mut revision, planning) = (0, plan(self));
+        let (mut revision, mut notice, planning) = (0, None, plan(self));
         let planned = writer.plan(async {
             let latest = async move { catalog.refresh().map(|()| catalog.revision()) };
             revision = writer.engine.threads.run(latest).await?;
-            planning.await
+            let planned = planning.await?;
+            if let Some(Writing { change: change @ Change::Create { replace: true, .. }, .. }) =
+                &planned
+            {
+                let (catalog, change) = (writer.tables.catalog().clone(), change.clone());
+                let comparing = async move { replacing::notice(&change, &catalog) };
+                notice = writer.engine.threads.run(comparing).await?;
+            }
+            Ok(planned)
         });
         let planned = planned.await;
         let verb = planned.as_ref().ok().and_then(Option::as_ref).and_then(Writing::verb);
@@ -135,7 +148,7 @@ impl Session {
         {
             tracing::debug!(%error, "a transaction's files could not be merged");
         }
-        Ok((verb, rows))
+        Ok((verb, rows, notice))
     }
 
     pub(super) async fn writer(&self, statement: &Statement) -> Result<Writer> {

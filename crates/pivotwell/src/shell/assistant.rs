@@ -103,7 +103,7 @@ async fn ask(client: &mut Client, sql: &str) -> Result<Vec<Row>> {
         rows.extend((0..batch.num_rows()).map(|row| cells.row(row)));
         Ok(())
     };
-    client.run(sql, &mut keep, &|_| {}).await.map(|()| rows)
+    client.run(sql, &mut keep, &|_| {}).await.map(|_| rows)
 }
 
 fn is_in_name(character: char) -> bool {

@@ -13,7 +13,9 @@ use arrow_flight::utils::flight_data_to_arrow_batch;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::Schema;
 use pivotwell_protocol::{Checkpoint, Error, SqlState, causes};
-use pivotwell_server::flight::contract::{INTERRUPT, Position, ResultId, error_in, page_end};
+use pivotwell_server::flight::contract::{
+    INTERRUPT, Position, ResultId, error_in, notice_in, page_end,
+};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -64,6 +66,7 @@ struct Journey {
     checkpoint: Checkpoint,
     /// The error on which it last left a coordinator that had been serving it.
     left_on: Option<Error>,
+    notice: Option<Error>,
 }
 
 enum Trouble {
@@ -123,7 +126,13 @@ impl Client {
     }
 
     /// Succeeds only if `sink` has had the whole answer. `say` is told of each change of coordinator.
-    pub async fn run(&mut self, sql: &str, sink: &mut Sink<'_>, say: &dyn Fn(&str)) -> Result<()> {
+    /// Returns the statement's notice, if it has one.
+    pub async fn run(
+        &mut self,
+        sql: &str,
+        sink: &mut Sink<'_>,
+        say: &dyn Fn(&str),
+    ) -> Result<Option<Error>> {
         let interrupted = CancellationToken::new();
         let _canceller = cancel_on_interrupt(self.links(), interrupted.clone())?;
         let mut journey = Journey::default();
@@ -131,7 +140,7 @@ impl Client {
         loop {
             let (began, rows) = (Instant::now(), journey.rows);
             let Err(trouble) = self.travel(sql, &mut journey, sink, say).await else {
-                return Ok(());
+                return Ok(journey.notice);
             };
             let served = journey.served_since.map_or(Duration::ZERO, |since| since.elapsed());
             if journey.rows > rows || served > WORKING {
@@ -257,6 +266,7 @@ impl Journey {
         self.sent = true;
         let info = link.start(sql).await?;
         let Some(ticket) = info.endpoint.iter().find_map(|it| it.ticket.as_ref()) else {
+            self.notice = notice_in(&info);
             return Ok(Vec::new());
         };
         self.result = Some(Position::of_ticket(&ticket.ticket).map_err(fatal)?.result);

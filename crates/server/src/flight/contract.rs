@@ -20,8 +20,8 @@
 use std::fmt;
 use std::str::FromStr;
 
-use arrow_flight::FlightData;
 use arrow_flight::sql::{Any, ProstMessageExt, TicketStatementQuery};
+use arrow_flight::{FlightData, FlightInfo};
 use bytes::Bytes;
 pub(super) use pivotwell_coordinator::session::arrow_parameters::malformed;
 use pivotwell_protocol::{
@@ -134,6 +134,11 @@ fn counted(text: &str) -> Result<(u64, Option<Checkpoint>)> {
     let mut numbers = text.splitn(2, '/').map(|digits| digits.parse().map_err(malformed));
     let rows = numbers.next().transpose()?.unwrap_or_default();
     Ok((rows, numbers.next().transpose()?.map(Checkpoint)))
+}
+
+/// The notice of a statement without rows. It has the parts of an error, as JSON.
+pub fn notice_in(info: &FlightInfo) -> Option<Error> {
+    serde_json::from_slice(&info.app_metadata).ok()
 }
 
 pub(super) fn status(mut error: Error) -> Status {

@@ -370,7 +370,7 @@ async fn run_text(
     parameters: Vec<Parameter>,
     is_last: bool,
 ) -> Result<Outcome> {
-    let mut outcome = Outcome::Done(Done { tag: String::new(), releases: Vec::new() });
+    let mut outcome = Outcome::Done(Done::default());
     let statements = session.parse_with_marks(sql).await?;
     let wanted = parameters_of(&statements);
     if parameters.len() != wanted {

@@ -98,7 +98,16 @@ impl Service {
                         .await,
                 ))
             }
-            (Outcome::Done(_), _) => complete(schema_bytes(&no_columns())?, Vec::new()),
+            (Outcome::Done(done), _) => {
+                let notice = done.notice.and_then(|it| serde_json::to_vec(&it).ok());
+                let (schema, app_metadata) =
+                    (schema_bytes(&no_columns())?, notice.unwrap_or_default().into());
+                Ok(Started::Complete(Box::new(FlightInfo {
+                    schema,
+                    app_metadata,
+                    ..described(descriptor)
+                })))
+            }
         }
     }
 

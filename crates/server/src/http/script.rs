@@ -110,7 +110,10 @@ async fn execute(session: &mut Session, script: &Script, events: &Events) -> Res
         let is_last = number == statements.len();
         session.begin_statement();
         let (tag, truncated) = match session.execute(statement, Vec::new(), is_last).await? {
-            Outcome::Done(done) => (done.tag, false),
+            Outcome::Done(done) => match done.notice {
+                Some(notice) => (format!("{} ({})", done.tag, notice.message), false),
+                None => (done.tag, false),
+            },
             Outcome::Rows(mut answer) => {
                 let sent = send_rows(&mut answer, script.limit.min(MAX_ROWS), events).await;
                 match &sent {

@@ -310,6 +310,7 @@ impl Connection {
 
     /// Lets go of what the statement released, and returns its tag.
     pub(super) async fn apply(&mut self, done: Done) -> String {
+        done.notice.inspect(|it| self.outbox.push(super::wire::notice_response(it)));
         for release in done.releases {
             match release {
                 Release::Prepared(Some(name)) => drop(self.prepared.remove(&name)),

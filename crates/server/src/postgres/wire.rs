@@ -1,7 +1,7 @@
 //! A connection's socket, as messages in and messages out.
 
 use bytes::{Buf, BytesMut};
-use pgwire::messages::response::ErrorResponse;
+use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage};
 use pivotwell_protocol::{Error, Result, SqlState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
@@ -196,6 +196,10 @@ pub fn changed_columns() -> Error {
 
 pub fn client_gone() -> Error {
     Error::new(SqlState::QUERY_CANCELED, "canceling statement because the client disconnected")
+}
+
+pub fn notice_response(notice: &Error) -> NoticeResponse {
+    NoticeResponse::new(error_response("NOTICE", notice).fields)
 }
 
 pub fn error_response(severity: &str, error: &Error) -> ErrorResponse {

@@ -27,7 +27,8 @@ pub struct Creation {
     pub name: String,
     pub if_not_exists: bool,
     pub replace: bool,
-    pub copies: usize,
+    /// If the statement says.
+    copies: Option<usize>,
     /// Those that the statement lists, if it does.
     columns: Vec<(String, ColumnRule)>,
     keys: Vec<Vec<usize>>,
@@ -87,6 +88,7 @@ impl Creation {
         &self,
         query: &LogicalPlan,
         columns: &Schema,
+        replaced: Option<Layout>,
     ) -> Result<(TableDefinition, Layout)> {
         let (mut fields, mut rules) = (Vec::new(), Vec::new());
         let mut constraints = Constraints { keys: self.keys.clone(), ..Constraints::default() };
@@ -117,7 +119,10 @@ impl Creation {
             rules.push(rule);
         }
         let definition = TableDefinition::stored(self.name.clone(), Arc::new(Schema::new(fields)));
-        Ok((definition, Layout { copies: self.copies, rules, constraints }))
+        // Unless it is told to, a replacement never has fewer copies than the table before it.
+        let before = replaced.map_or(0, |it| it.copies);
+        let copies = self.copies.unwrap_or(before.max(DEFAULT_COPIES));
+        Ok((definition, Layout { copies, rules, constraints }))
     }
 }
 
@@ -191,7 +196,7 @@ fn check_clauses(create: &CreateTable) -> Result<()> {
     }
 }
 
-fn copies(options: &CreateTableOptions) -> Result<usize> {
+fn copies(options: &CreateTableOptions) -> Result<Option<usize>> {
     let options = match options {
         CreateTableOptions::None => &[][..],
         CreateTableOptions::With(options) => options,
@@ -201,10 +206,12 @@ fn copies(options: &CreateTableOptions) -> Result<usize> {
         Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
             .with_hint("A stored table takes WITH (copies = n), where n is 1 or more.")
     };
-    options.iter().try_fold(DEFAULT_COPIES, |_, option| match option {
+    options.iter().try_fold(None, |_, option| match option {
         SqlOption::KeyValue { key, value } if folded(key) == "copies" => {
             let copies = count("copies", value).ok().filter(|&copies| copies > 0);
-            copies.map(|it| it as usize).ok_or_else(|| invalid(format!("invalid copies: {value}")))
+            copies
+                .map(|it| Some(it as usize))
+                .ok_or_else(|| invalid(format!("invalid copies: {value}")))
         }
         _ => Err(invalid(format!("unrecognized parameter \"{option}\""))),
     })

@@ -90,7 +90,8 @@ impl Request {
         let pinned = self.pin_query(query.clone()).await?;
         let (state, written) = self.bind(pinned).await?;
         let Planned { state, plan, schema } = self.optimize(state, written.clone())?;
-        let (definition, layout) = creation.define(&written, &schema)?;
+        let replaced = replace.then(|| self.host.tables.stored_table(name).ok()).flatten();
+        let (definition, layout) = creation.define(&written, &schema, replaced.map(|it| it.1))?;
         let rows = match source {
             Source::Query(_) => {
                 let plan = match as_stored(written, definition.schema.fields())? {
