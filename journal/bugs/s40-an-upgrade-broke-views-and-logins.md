@@ -17,4 +17,4 @@ that could already be stored, and a session does not begin with a setting that i
 **Second try.** Some thirty views of each earlier version, of many shapes, and a stored default that is now refused, through an upgrade, a restart and
 a recovery. All kept their names and rows, but for the spaces that char(5) now has, and users could log in.
 
-**Still open:** [s47](s47-an-earlier-view-with-a-star.md).
+**Mended later:** [s47](s47-an-earlier-view-with-a-star.md).

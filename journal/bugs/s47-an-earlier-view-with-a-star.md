@@ -1,4 +1,4 @@
-# s47: an upgrade breaks a view that has a `*` and a column that is now named otherwise (open)
+# s47: an upgrade breaks a view that has a `*` and a column that is now named otherwise
 
 **How it shows.** `CREATE VIEW a AS SELECT *, n AS Übergabe FROM t`, made by `2a11e0a`, gives 42703 after the upgrade. It must be made again.
 
@@ -7,6 +7,14 @@
 **Cause.** A view is held to its columns by their names, and this one's has changed.
 
 **Tried.** The fix of s40 holds an earlier view to its columns by position. It leaves these out, since that version did not record what the `*` stood
-for, and a wrong position would be a wrong answer. Nothing else was tried.
+for, and a wrong position would be a wrong answer.
 
-**Test.** `test_s47_…` in `tests/bugs/test_remainders.py`, which is expected to fail.
+**Fix.** The first start plans such a view's definition over empty tables. Names that remain keep their columns, and the other names go to the computed
+columns in order. A column that may have been added to a table since gets none. If the counts then differ, the view stays as it is, and fails with 42703.
+
+**Found by the real folders.** The earlier versions lowered every capital of an alias, so `SELECT übergabe FROM (SELECT n AS Übergabe …)` was valid, and broke
+without any `*`. Such names are now lowered in the view's text, as those of views already were.
+
+**Cost.** One plan for each earlier view with a `*`, once.
+
+**Test.** `test_s47_…` in `tests/bugs/test_remainders.py`, and some thirty views that the earlier programs really made, in `tests/upgrades/`.

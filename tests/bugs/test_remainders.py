@@ -122,7 +122,6 @@ def test_s46_a_coordinator_that_sleeps_through_a_restore_in_place_keeps_nothing_
         assert look(asleep) == look(awake)
 
 
-@known_issue("an upgrade breaks a view that has a * and a column that is now named otherwise")
 def test_s47_an_earlier_view_with_a_star_keeps_its_columns(tmp_path):
     """It is put into the catalog as that version kept it, had it called the column `n`."""
     sql = "SELECT * FROM (SELECT n AS Übergabe FROM (SELECT * FROM t) a WHERE n = 1) b"

@@ -37,6 +37,7 @@ mod transaction;
 mod users;
 mod utility;
 mod variables;
+mod view_upgrade;
 mod views;
 mod writes;
 
@@ -70,7 +71,7 @@ use transaction::{Provisional, Transaction};
 pub use transaction::{Remains, lost_transaction};
 use variables::Variables;
 pub use variables::{ArrowNumeric, is_variable};
-pub use views::record_missing_reads;
+pub use view_upgrade::upgrade_views;
 use writes::Unrecorded;
 
 use crate::logins::Admission;

@@ -80,6 +80,6 @@ pub use typing::{
 };
 pub use views::{
     Definition, Relations, SealedViews, StoredView, UsedViews, relations_of_view, table_name,
-    with_view_names_lowered,
+    with_names_lowered,
 };
 pub use with::computed_once;

@@ -11,7 +11,7 @@
 mod columns;
 mod sealed;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::SchemaRef;
@@ -19,6 +19,8 @@ use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
     self, Ident, ObjectName, Query, TableAlias, TableFactor, VisitorMut,
 };
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::{VisitMut, visit_relations};
 
@@ -115,30 +117,30 @@ pub fn relations_of_view(sql: &str) -> Result<Vec<String>> {
     Ok(relations_in(&mut query, &with).iter().filter_map(|it| name_in(crate::SCHEMA, it)).collect())
 }
 
-/// Earlier versions lowered all capitals in the name of a view, and not only those of ASCII. Returns
-/// their `sql` with each name so lowered that `meant_view` says is a view's only in that form.
-pub fn with_view_names_lowered(
-    sql: &str,
-    meant_view: impl Fn(&str, &str) -> bool,
-) -> Result<String> {
-    let mut text: Vec<String> = sql.chars().map(String::from).collect();
-    let Some(Statement::Statement(statement)) = crate::parse(sql)?.pop() else {
-        return Ok(sql.into());
-    };
-    let _ = visit_relations(&*statement, |relation| {
-        if let Some(name) = relation.0.last().and_then(|it| it.as_ident())
-            && name.quote_style.is_none()
-            && meant_view(&folded(name), &name.value.to_lowercase())
+/// Earlier versions lowered all capitals in an alias and in the name of a view, and not only those of
+/// ASCII. Returns their `sql` with each name so lowered that it also has in that form, or that
+/// `is_in_catalog` in that form. A name that is in the catalog as it is read now stays.
+pub fn with_names_lowered(sql: &str, is_in_catalog: impl Fn(&str) -> bool) -> String {
+    let tokens =
+        Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().unwrap_or_default();
+    let names = Vec::from_iter(tokens.into_iter().filter_map(|it| match it.token {
+        Token::Word(word) => Some(word.into_ident(it.span)),
+        _ => None,
+    }));
+    let written: HashSet<_> = names.iter().map(folded).collect();
+    let mut lines: Vec<Vec<_>> =
+        sql.split_inclusive('\n').map(|line| line.chars().map(String::from).collect()).collect();
+    for name in names.iter().filter(|it| it.quote_style.is_none()) {
+        let (now, then, start) = (folded(name), name.value.to_lowercase(), name.span.start);
+        if now != then && !is_in_catalog(&now) && (written.contains(&then) || is_in_catalog(&then))
         {
-            // Tokens are located as if their text were one line.
-            let start = (name.span.start.column as usize).saturating_sub(1);
-            let letters = text.iter_mut().skip(start).take(name.value.chars().count());
-            letters.for_each(String::clear);
-            text.get_mut(start).into_iter().for_each(|it| *it = name.value.to_lowercase());
+            let line = lines.get_mut(start.line as usize - 1).into_iter().flatten();
+            let letters = line.skip(start.column as usize - 1).take(name.value.chars().count());
+            let mut lowered = Some(then);
+            letters.for_each(|letter| *letter = lowered.take().unwrap_or_default());
         }
-        ControlFlow::<()>::Continue(())
-    });
-    Ok(text.concat())
+    }
+    lines.concat().concat()
 }
 
 /// The relation's own name, if it is in `schema`.

@@ -83,8 +83,8 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     logins.prepare(&config.listeners, &[config.sql, config.flight, config.http]).await?;
     let id = catalog.join(config.member())?;
     // Before it has an epoch. The catalog may be old, and a stamp would part it from its archives.
-    if let Err(error) = session::record_missing_reads(&catalog) {
-        tracing::warn!(%error, "cannot record the columns that older views read");
+    if let Err(error) = session::upgrade_views(&catalog).await {
+        tracing::warn!(%error, "cannot upgrade the views of an earlier version");
     }
     let base = pivotwell_dialect::session_state();
     let tables = Tables::new(catalog.clone(), base, &config.allow_paths)?;

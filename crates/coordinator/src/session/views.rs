@@ -10,16 +10,15 @@ use std::sync::Arc;
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::TableReference;
 use datafusion::datasource::empty::EmptyTable;
-use datafusion::sql::sqlparser::ast::{Query, SelectItem, SetExpr};
+use datafusion::sql::sqlparser::ast::Query;
 use datafusion::sql::sqlparser::keywords::Keyword as K;
 use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use itertools::Itertools;
 use pivotwell_catalog::encoding::SentSchema;
-use pivotwell_catalog::{Catalog, Reads, Users, View, Views, conflict};
+use pivotwell_catalog::{Catalog, Users, View, Views, conflict};
 use pivotwell_dialect::{
     self as dialect, Definition, Relations, SCHEMA, StoredView, UsedViews, folded, quote_identifier,
 };
-use pivotwell_formats::scan::Rules;
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 use pivotwell_sql::tables::remote::{Outline, RemoteTables};
 use serde::{Deserialize, Serialize};
@@ -228,53 +227,6 @@ pub async fn describe_all(catalog: &RemoteTables) -> Result<Vec<(String, SentSch
         described.push((view.name.clone(), SentSchema(columns)));
     }
     Ok(described)
-}
-
-/// Earlier versions did not record the columns that a view reads. It is held to those of now.
-pub fn record_missing_reads(catalog: &Catalog) -> Result<()> {
-    let views = catalog.views()?;
-    let columns = |name: &String| match catalog.table(name) {
-        Some(table) => Some(columns_of(&Rules::left_out(&table.definition.schema))),
-        None => views.get(name).map(|view| columns_of(&view.schema)),
-    };
-    for view in views.values().filter(|view| view.reads.is_empty()) {
-        let meant_view =
-            |now: &str, then: &str| columns(&now.into()).is_none() && views.contains_key(then);
-        let query = held_by_position(view).unwrap_or_else(|| view.query.clone());
-        let Ok(query) = dialect::with_view_names_lowered(&query, meant_view) else { continue };
-        let names = dialect::relations_of_view(&query).unwrap_or_default();
-        let reads: Reads = names.iter().filter_map(|it| Some((it.clone(), columns(it)?))).collect();
-        if !reads.is_empty() || query != view.query {
-            catalog.record_reads(view, &query, &reads)?;
-        }
-    }
-    Ok(())
-}
-
-/// An earlier version held a view to the names that it gave the columns, of which some have changed
-/// since. Their positions are as good, unless a `*` may stand for other columns by now.
-fn held_by_position(view: &View) -> Option<String> {
-    let rest = format!(" FROM ({}) AS __view", view.definition);
-    let names = view.query.strip_suffix(&rest)?.strip_prefix("SELECT ")?;
-    let query = Statement::parse_all(&view.definition).ok()?.pop()?.query().ok()?;
-    let has_fixed_columns =
-        lists_its_columns(&query.body) || dialect::relations_of_view(&view.query).ok()?.is_empty();
-    (has_fixed_columns && !view.schema.metadata().contains_key(dialect::WRITTEN_IN))
-        .then(|| format!("SELECT *{rest} ({names})"))
-}
-
-fn lists_its_columns(body: &SetExpr) -> bool {
-    let is_one_column = |it: &SelectItem| {
-        matches!(it, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. })
-    };
-    match body {
-        SetExpr::Select(select) => {
-            !select.projection.is_empty() && select.projection.iter().all(is_one_column)
-        }
-        SetExpr::Query(query) => lists_its_columns(&query.body),
-        SetExpr::SetOperation { left, .. } => lists_its_columns(left),
-        _ => false,
-    }
 }
 
 impl Session {
