@@ -188,10 +188,37 @@ def test_a_backup_from_before_an_upgrade_is_still_restored(tmp_path, catalog):
         as_user(cluster, "root", "DROP VIEW v; DROP TABLE t")
         wait_until(lambda: len(disks.copy_counts(cluster.workers)) == 5, "the later files to go")
         lose_catalog(cluster, tmp_path / "old.db")
-        with pytest.raises(psycopg.Error, match="lacks its key"):
-            as_user(cluster, "root", RECOVER)
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+            as_user(cluster, "root", "SELECT n FROM t")
         assert as_user(cluster, "root", "ALTER SYSTEM ACCEPT CATALOG") == []
         assert as_user(cluster, "root", "SELECT n FROM t ORDER BY n") == [(n,) for n in range(5)]
+
+
+@on_each_catalog
+def test_s50_a_backup_from_before_an_upgrade_catches_up_with_later_changes(tmp_path, catalog):
+    with earlier(tmp_path, catalog) as cluster:
+        cluster.start()
+        as_user(cluster, "root", "INSERT INTO t (n) VALUES (10); REVOKE SELECT ON v FROM ada")
+        lose_catalog(cluster, tmp_path / "old.db")
+        assert as_user(cluster, "root", RECOVER) == []
+        assert as_user(cluster, "root", "SELECT count(*), max(n) FROM t") == [(11, 10)]
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            as_user(cluster, "ada", "SELECT * FROM v")
+
+
+def test_s50_without_users_each_start_asks_for_a_new_backup_until_there_is_one(tmp_path):
+    def warnings() -> int:
+        cluster.start()
+        cluster.stop()
+        logs = (cluster.folder / "logs").glob("coordinator*")
+        return sum(log.read_text().count("make a new backup") for log in logs)
+
+    with earlier(tmp_path, "sqlite") as cluster:
+        for table in "users", "grants", "secrets":
+            in_catalog(cluster, f"DELETE FROM {table}")
+        assert [warnings(), warnings()] == [1, 2]
+        back_up(cluster)
+        assert warnings() == 2
 
 
 @on_each_catalog

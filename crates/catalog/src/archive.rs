@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use pivotwell_protocol::{ArchiveMark, ArchiveSpan, EpochId, Error, Result, SqlState};
 use pivotwell_replication::{Epoch, Epochs, LEAP};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::hmac;
 use serde::{Deserialize, Serialize};
 
 use crate::backup::insert;
@@ -23,6 +24,8 @@ use crate::statistics::without_sample;
 use crate::{Catalog, Durability, Row, Transaction, values};
 
 const KEY: &str = "archive";
+/// A counter that is there from an upgrade until the next backup.
+pub(crate) const BACKUPS_LACK_KEY: &str = "backups lack the key";
 const LINEAGE: &str = "lineage";
 const RECOVERIES: &str = "recoveries";
 const COUNTERS: [&str; 4] = [REVISION, "tables", "views", "users"];
@@ -291,14 +294,26 @@ fn open_next(key: &LessSafeKey, records: &mut &mut [u8]) -> Option<Changes> {
 }
 
 /// Unless the catalog has one.
+///
+/// The backups of a version that kept no archives have no key. If they have users, they share the
+/// users' secret with the catalog, so a key that is derived from it serves them too.
 pub(crate) fn make_key(db: &Transaction) -> Result<()> {
-    let key = rand::random::<[u8; 32]>().to_vec();
-    match db
-        .execute("INSERT INTO secrets VALUES ($1, $2) ON CONFLICT DO NOTHING", &values![KEY, key])?
-    {
-        0 => Ok(()),
-        _ => begin_lineage(db),
+    let secret = db.value::<Vec<u8>>("SELECT value FROM secrets WHERE name = 'decoy'", &[])?;
+    let key = match &secret {
+        // The secret is the message. As a key it signs any name that a stranger logs in with.
+        Some(secret) => {
+            hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, KEY.as_bytes()), secret).as_ref().to_vec()
+        }
+        None => rand::random::<[u8; 32]>().to_vec(),
+    };
+    let sql = "INSERT INTO secrets VALUES ($1, $2) ON CONFLICT DO NOTHING";
+    if db.execute(sql, &values![KEY, key])? == 0 {
+        return Ok(());
     }
+    if secret.is_none() && db.value::<u64>("SELECT count(*) FROM backups", &[])? > Some(0) {
+        db.advance(BACKUPS_LACK_KEY, 1)?;
+    }
+    begin_lineage(db)
 }
 
 fn key(db: &Transaction) -> Result<LessSafeKey> {

@@ -12,13 +12,13 @@ use std::path::Path;
 use pivotwell_protocol::{Error, Result, SqlState};
 use ring::digest;
 
-use crate::archive::make_key;
+use crate::archive::{BACKUPS_LACK_KEY, make_key};
 use crate::database::{address, log, postgres, sqlite};
 use crate::history::forget_running_queries;
 use crate::home::uproot;
 use crate::manifests::{REVISION, begin_backup, end_backup};
 use crate::ownership::LEASE;
-use crate::{Database, Durability, Row, Transaction, Value, migrations, values};
+use crate::{Catalog, Database, Durability, Row, Transaction, Value, migrations, values};
 
 /// SQLite's, and where its header counts the file's pages.
 const PAGE_BYTES: u64 = 4096;
@@ -47,7 +47,19 @@ pub fn back_up(location: &str, to: &Path) -> Result<()> {
         catalog.write(Durability::Now, |db| make_key(db).and_then(|()| begin_backup(db)))?;
     let revision = write_backup(&catalog, to, began);
     catalog.write(Durability::Now, |db| end_backup(db, began, revision.clone().ok()))?;
-    revision.map(drop)
+    let sql = "DELETE FROM counters WHERE name = $1";
+    revision
+        .and_then(|_| {
+            catalog.write(Durability::Now, |db| db.execute(sql, &values![BACKUPS_LACK_KEY]))
+        })
+        .map(drop)
+}
+
+impl Catalog {
+    /// Whether all its backups are from before an upgrade, and could not be recovered from.
+    pub fn needs_new_backup(&self) -> Result<bool> {
+        self.database().read(|db| Ok(db.counter(BACKUPS_LACK_KEY)? > 0))
+    }
 }
 
 /// Opening any other database would make it one.
@@ -226,6 +238,7 @@ fn copy(source: &Transaction, target: &Transaction) -> Result<()> {
         target.execute(&format!("DELETE FROM {table}"), &[])?;
         insert(target, table, &source.rows(&format!("SELECT * FROM {table}"), &[])?)?;
     }
+    target.execute("DELETE FROM counters WHERE name = $1", &values![BACKUPS_LACK_KEY])?;
     forget_running_queries(target)?;
     uproot(target)
 }

@@ -97,6 +97,11 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         tables.tails(),
         workers,
     )?;
+    if catalog.needs_new_backup()? {
+        tracing::warn!(
+            "make a new backup: RECOVER CATALOG cannot use those from before the upgrade"
+        );
+    }
     let storage =
         Storage::start(catalog.clone(), driver.clone(), &config.dir, config.repair_after)?;
     let engine =

@@ -1,0 +1,14 @@
+# s50: a backup from before an upgrade could not be recovered from
+
+**How it showed.** Upgrade from `2a11e0a`, insert, and restore that version's backup: `RECOVER CATALOG` lacked the archives' key, and the insert was lost.
+
+**Cause.** The key was drawn at the upgrade, so no earlier backup had it.
+
+**Fix.** If the catalog has users, the key is derived from the secret that it has had since the first of them. The secret is the message of the HMAC and not its key, since
+as a key it signs any name that a stranger logs in with. Without users a backup has no secret, so each start warns until a new one is made.
+
+**Rejected.** A key derived from the cluster's id would serve those too, but every worker knows that id, and the archives would later hold passwords' verifiers.
+
+**Tests.** `test_s50_…` in `tests/bugs/test_upgrade.py`, and `tests/upgrades/`.
+
+**Cost.** None. A cluster that `40717ff6` has already upgraded keeps its random key, so its backups from before that still lack it.
