@@ -1,0 +1,81 @@
+"""What a released version stored gives the same answers in this one."""
+
+import contextlib
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import Cluster
+from tests.bugs import on_each_catalog
+from tests.bugs.test_recovery import RECOVER, lose_catalog
+from tests.bugs.test_upgrade import move_to_postgres
+from tests.upgrades import VERSIONS, ask, cluster_in, unpack
+from tests.upgrades.contents import DECLARED_TYPES
+
+#: The answers that are meant to differ from those of the two earliest versions.
+CHANGED = {
+    # Only the capitals of ASCII are lowered now, so this view is called by its stored name.
+    "SELECT * FROM Äußere": lambda _: "42P01",
+    # A char(n) is sent with its spaces.
+    "SELECT * FROM star_and_casts": lambda then: replaced(then, {"k": "k    "}),
+    "SELECT * FROM star_and_cast_of_other": lambda then: replaced(then, {"one": "one  "}),
+    # A numeric(38, 20) has become a plain numeric, without trailing zeros.
+    'SELECT * FROM "of numeric(38, 20)"': lambda then: replaced(then, {f"2.5{0:019}": "2.5"}),
+    'SELECT v FROM "of numeric(38, 20)" WHERE n = 3': lambda _: [["v"], ["0.25"]],
+    DECLARED_TYPES: lambda then: replaced(then, {"numeric(38,20)": "numeric"}),
+}
+CHANGED_SINCE = {
+    # This version stored a char(n) as text, which it stays.
+    "0e7f972": CHANGED,
+    "2a11e0a": CHANGED
+    | {'SELECT * FROM "of char(4)"': lambda then: replaced(then, {"ab": "ab  "})},
+}
+
+
+def replaced(rows: list, values: dict) -> list:
+    return [[values.get(value, value) for value in row] for row in rows]
+
+
+@contextlib.contextmanager
+def upgraded(version: str, folder: Path, catalog: str):
+    answers = unpack(version, folder)
+    with contextlib.ExitStack() as stack:
+        stack.push(cluster := cluster_in(folder, catalog=catalog))
+        if cluster.postgres:
+            move_to_postgres(cluster)
+        cluster.start()
+        yield cluster, answers
+
+
+def differences(cluster: Cluster, version: str, answers: list) -> dict:
+    """A statement that the earlier version could not parse or run may have any outcome now."""
+
+    def gist(answer: dict) -> list | str:
+        return answer.get("error") or [answer["columns"], *sorted(answer["rows"], key=str)]
+
+    found = {}
+    for user, sql, then in answers:
+        now = ask(cluster, user, sql)
+        expected = gist(then)
+        if change := CHANGED_SINCE.get(version, {}).get(sql):
+            expected = change(expected)
+        if gist(now) != expected and expected not in ["0A000", "42601", "XX000"]:
+            found[user, sql] = {"then": expected, "now": now.get("message") or gist(now)}
+    return found
+
+
+@on_each_catalog
+@pytest.mark.parametrize("version", VERSIONS)
+def test_a_cluster_opens_with_all_that_it_had(tmp_path, version, catalog):
+    with upgraded(version, tmp_path, catalog) as (cluster, answers):
+        assert differences(cluster, version, answers["history"] + answers["questions"]) == {}
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_a_backup_from_before_the_upgrade_is_enough_to_recover_from(tmp_path, version):
+    with upgraded(version, tmp_path, "sqlite") as (cluster, answers):
+        assert "error" not in ask(cluster, "root", "CREATE VIEW after_the_upgrade AS SELECT 1")
+        lose_catalog(cluster, tmp_path / "backup.db")
+        assert ask(cluster, "root", RECOVER).get("rows") == []
+        assert ask(cluster, "root", "SELECT * FROM after_the_upgrade").get("rows") == [["1"]]
+        assert differences(cluster, version, answers["questions"]) == {}
