@@ -14,6 +14,6 @@
 **Left, since no fix is possible.** The coordinator can die after it has recorded the end and before the client has read
 it. The row must be complete before the client is told, and a PostgreSQL client never says what it has read. So the
 catalog holds the very same whether the death came just before or just after the client heard, and whichever word a
-survivor chose would be false in one of the two. `test_p19_…` in `tests/bugs/test_limits.py` shows that, and is expected to fail.
+survivor chose would be false in one of the two. `test_p19_…` in `tests/bugs/test_limits.py` shows that, and [the docs](../../docs/failures.md#what-is-not-promised) list it as a limit.
 
 **Second try.** After each of 300 small, large and empty answers another connection at once saw no row but `finished`.
