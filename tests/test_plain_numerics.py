@@ -201,7 +201,10 @@ def test_an_export_is_loaded_again(engines, tmp_path, kind, rows):
     )
 
 
-@known_issue("a sum or a product of numeric(p, s) with over 38 digits is an error")
+@known_issue(
+    "a sum or a product of numeric(p, s) with over 38 digits is an error",
+    fails_with="assert '22003' ==",
+)
 def test_q86_a_product_can_have_over_38_digits(engines):
     assert_same(engines, "SELECT big::numeric * big * big FROM amounts")
 

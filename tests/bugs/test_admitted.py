@@ -36,7 +36,10 @@ ROWS = 300_000
 WIDE = f"SELECT n, repeat('x', 500) FROM generate_series(1, {ROWS}) g(n)"
 
 
-@known_issue("a PostgreSQL client's query fails if one of several coordinators pauses for 10 s")
+@known_issue(
+    "a PostgreSQL client's query fails if one of several coordinators pauses for 10 s",
+    fails_with="55006: this coordinator no longer owns",
+)
 def test_p27_a_query_outlives_a_pause_of_its_coordinator(tmp_path):
     failed = "SELECT 1 FROM system.queries WHERE state = 'failed'"
     with small_cluster(tmp_path, coordinators=2) as cluster:
@@ -123,7 +126,10 @@ def test_c41_any_number_of_users_leave_room_for_a_lookup(tmp_path):
         test_stability.assert_serves_others(cluster, lookups=100)
 
 
-@known_issue("on separate machines, 240 and 1,000 workers missed their targets for efficiency")
+@known_issue(
+    "on separate machines, 240 and 1,000 workers missed their targets for efficiency",
+    fails_with=r"assert (0\.\d+|nan) >= 0\.",
+)
 @pytest.mark.parametrize(("workers", "target"), [(240, 0.7), (1000, 0.5)])
 def test_m9_the_recorded_runs_on_separate_machines_keep_their_efficiency(workers, target):
     """One machine cannot make such a run, so this judges those of `benchmarks.scale`."""
@@ -219,7 +225,11 @@ def test_a19_tpcds_67_keeps_the_fifth_promise(tmp_path):
         assert max(false) <= 1.5 * true
 
 
-@known_issue("TPC-DS 67 takes twice as long as with a plan that does not adapt", strict=False)
+@known_issue(
+    "TPC-DS 67 takes twice as long as with a plan that does not adapt",
+    fails_with=r"assert \S+ <= \(1\.5 \*",
+    strict=False,
+)
 @pytest.mark.long
 def test_a31_tpcds_67_loses_little_by_adapting(tmp_path):
     """It counts time, so it needs an idle machine."""
@@ -251,7 +261,11 @@ def test_the_fifth_promise_holds_while_a_worker_fails(tmp_path, fault):
             assert ratio <= misestimates.PROMISE, name
 
 
-@known_issue("with a worker paused, a query of under a second can miss the fifth promise", False)
+@known_issue(
+    "with a worker paused, a query of under a second can miss the fifth promise",
+    fails_with=r"assert \S+ <= 1\.5",
+    strict=False,
+)
 @pytest.mark.long
 def test_a24_short_queries_keep_the_fifth_promise_through_a_pause(tmp_path):
     """It counts time, so it needs an idle machine."""

@@ -32,7 +32,10 @@ def read_across_the_death_of_a_coordinator(cluster: Cluster) -> int:
         return first + connection.execute("FETCH ALL FROM c").rowcount
 
 
-@known_issue("a PostgreSQL connection ends in an error when its coordinator dies")
+@known_issue(
+    "a PostgreSQL connection ends in an error when its coordinator dies",
+    fails_with="OperationalError: .*(closed the connection|reset by peer)",
+)
 def test_p17_a_connection_outlives_its_coordinator(tmp_path):
     with small_cluster(tmp_path, coordinators=2) as cluster:
         assert read_across_the_death_of_a_coordinator(cluster) == ROWS
@@ -46,7 +49,10 @@ def test_p17_a_connection_whose_coordinator_dies_is_told_so(tmp_path):
         read_across_the_death_of_a_coordinator(cluster)
 
 
-@known_issue("a streaming query fails with 40001 if it loses every copy of rows that can vary")
+@known_issue(
+    "a streaming query fails with 40001 if it loses every copy of rows that can vary",
+    fails_with="40001: rows that cannot be computed again",
+)
 def test_p18_a_query_that_has_sent_random_rows_outlives_all_their_holders(tmp_path):
     """The answer is far more than a coordinator fetches ahead of its client."""
     sql = "SELECT random() AS r, repeat('x', 2000) FROM generate_series(1, 600000)"
@@ -450,7 +456,10 @@ def test_x24_no_expression_of_a_view_fails_on_a_hidden_row(tmp_path, view):
     test_x21_nor_does_it_if_something_else_hides_the_row(tmp_path, view)
 
 
-@known_issue("beside an aggregate, a join whose key can raise an error keeps its written place")
+@known_issue(
+    "beside an aggregate, a join whose key can raise an error keeps its written place",
+    fails_with="assert 'b.k' in ' *Join",
+)
 def test_a20_a_selective_join_that_can_fail_goes_first_beside_an_aggregate(cluster):
     for name in ["a20_a", "a20_b"]:
         numbers = "SELECT n, n % 10 + 1 AS k FROM generate_series(1, 10000) g(n)"

@@ -425,7 +425,10 @@ def test_k8_nanoseconds_are_kept_or_refused(cluster, both):
             cursor.execute("SELECT ?", fine)
 
 
-NO_ROOM = known_issue("a numeric(p, s) cannot be NaN, and timestamps end in 294246, not in 294276")
+NO_ROOM = known_issue(
+    "a numeric(p, s) cannot be NaN, and timestamps end in 294246, not in 294276",
+    fails_with="0A000: .*can be NaN|22008: timestamp out of range",
+)
 
 
 @pytest.mark.parametrize(

@@ -335,7 +335,10 @@ def test_a12_a_final_aggregate_spills_on_the_smallest_worker(tmp_path):
         "percentile_disc(0.5) WITHIN GROUP (ORDER BY s)",
         pytest.param(
             "array_agg(s)",
-            marks=known_issue("array_agg fails with 53200 if its result outgrows a worker's row"),
+            marks=known_issue(
+                "array_agg fails with 53200 if its result outgrows a worker's row",
+                fails_with="53200: the query needs more than a worker's",
+            ),
         ),
     ],
 )

@@ -546,13 +546,19 @@ def test_p41_rows_are_not_made_again_from_a_file_that_has_changed(tmp_path):
 DRAWN = "random() * 1e15"
 
 
-@known_issue("a transaction fails with 40001 if it loses earlier rows that it cannot make again")
+@known_issue(
+    "a transaction fails with 40001 if it loses earlier rows that it cannot make again",
+    fails_with="40001: the write has lost every copy",
+)
 def test_p41_a_transaction_outlives_every_copy_of_random_rows(tmp_path):
     with stage(tmp_path, workers=2) as it:
         commit_without_the_holder_of_an_earlier_write(it, DRAWN)
 
 
-@known_issue("a transaction fails with 40001 if it loses earlier rows that it cannot make again")
+@known_issue(
+    "a transaction fails with 40001 if it loses earlier rows that it cannot make again",
+    fails_with="40001: the write has lost every copy",
+)
 def test_p41_a_transaction_outlives_every_copy_of_rows_that_a_later_write_has_read(tmp_path):
     """The second insert's plan checks its key against the first one's file, which is gone."""
     with stage(tmp_path, workers=2) as it, contextlib.closing(it.cluster.connect()) as connection:

@@ -195,7 +195,10 @@ def test_q137_summer_time_all_year_has_one_offset_at_new_year_too(referee, ours)
     assert outcome(ours, sql.format(zone="EST5EDT,0/0,J365/25")) == expected
 
 
-@known_issue("four rare forms of valid SQL are refused, one of them with an internal error")
+@known_issue(
+    "four rare forms of valid SQL are refused, one of them with an internal error",
+    fails_with=r"assert \('(42883|42601|XX000|0A000)' in",
+)
 @cases(
     rollup="SELECT (id + 1) * 2, count(*) FROM u GROUP BY ROLLUP ((id + 1) * 2) ORDER BY 1",
     quoted='SELECT * FROM "generate_series"(1, 3::bigint) ORDER BY 1',
@@ -212,7 +215,8 @@ def test_q138_a_rare_form_is_answered(agree, sql):
 
 
 @known_issue(
-    "a long series fails with 53200 if it is computed, numbered, of times or beside a column"
+    "a long series fails with 53200 if it is computed, numbered, of times or beside a column",
+    fails_with="assert '53200' ==",
 )
 @cases(
     computed="generate_series(1, (SELECT max(n) * 1000000 FROM generate_series(1, 3) n))",
@@ -224,7 +228,11 @@ def test_c47_any_long_series_is_made_in_batches(small, sql):
     assert outcome(small, f"SELECT count(*) FROM {sql}") == [(3_000_000,)]
 
 
-@known_issue("mode and array_agg over a large sorted subquery can fail with 53200", strict=False)
+@known_issue(
+    "mode and array_agg over a large sorted subquery can fail with 53200",
+    fails_with="assert '53200' ==",
+    strict=False,
+)
 @cases(
     mode="mode() WITHIN GROUP (ORDER BY i % 997)",
     drawn="cardinality(array_agg(i + (random() * 0)::int))",
@@ -234,7 +242,11 @@ def test_c48_an_aggregate_over_a_subquery_with_wide_keys_fits(small, sql):
     assert outcome(small, f"SELECT {sql} > 0 FROM ({rows}) z") == [(True,)]
 
 
-@known_issue("a subquery that unnests an outer array takes the square of its length", strict=False)
+@known_issue(
+    "a subquery that unnests an outer array takes the square of its length",
+    fails_with=r"assert \S+ < \(10 \*",
+    strict=False,
+)
 def test_c49_a_subquery_unnests_a_long_array_about_as_quickly_as_a_join(small):
     def seconds(sql: str) -> float:
         began = time.monotonic()
@@ -246,7 +258,9 @@ def test_c49_a_subquery_unnests_a_long_array_about_as_quickly_as_a_join(small):
     assert seconds(f"SELECT (SELECT sum(u) FROM unnest(a) u) FROM {rows}") < 10 * joined
 
 
-@known_issue("each coordinator counts a user's max_spool by itself")
+@known_issue(
+    "each coordinator counts a user's max_spool by itself", fails_with=r"assert \[\] == '53400'"
+)
 def test_c50_max_spool_is_that_of_the_cluster(tmp_path):
     """It also bounds the constants of open queries. Two of these fit, as at one coordinator."""
     endless = (
@@ -305,7 +319,9 @@ def test_q139_rare_types_meet_as_in_postgresql(small, sql):
 
 @pytest.mark.long
 @known_issue(
-    "a 70 s pause of the only coordinator fails a streaming query whose rows can vary", strict=False
+    "a 70 s pause of the only coordinator fails a streaming query whose rows can vary",
+    fails_with="40001: rows that cannot be computed again",
+    strict=False,
 )
 def test_p51_random_rows_outlive_a_long_pause_of_the_only_coordinator(tmp_path):
     """The answer is far more than a coordinator fetches ahead, and the pause outlasts a ping."""
@@ -322,7 +338,9 @@ def test_p51_random_rows_outlive_a_long_pause_of_the_only_coordinator(tmp_path):
 
 @pytest.mark.long
 @known_issue(
-    "a COMMIT that is cut off from all workers for long can say that it lost a file", strict=False
+    "a COMMIT that is cut off from all workers for long can say that it lost a file",
+    fails_with="AssertionError: .*the write has lost every copy",
+    strict=False,
 )
 def test_p52_a_commit_that_is_cut_off_from_all_workers_has_lost_no_file(tmp_path):
     """The workers are back during its second wait. To fail for the lack of them would do too."""
