@@ -1,13 +1,17 @@
-//! What a coordinator does for the history in the background: it saves profiles, and prunes.
+//! What a coordinator does in the background: it saves profiles, prunes the history, and maintains tables.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use pivotwell_catalog::{Catalog, Retention};
 use pivotwell_protocol::Result;
+use pivotwell_sql::tables::Tables;
 use tokio_util::sync::CancellationToken;
 
+use crate::auto_analyze;
 use crate::blocking::blocking;
 use crate::driver::Driver;
+use crate::session::Engine;
 
 const SAVE_ENDED: Duration = Duration::from_millis(250);
 /// For other coordinators' consoles, and in case this one dies.
@@ -57,4 +61,10 @@ async fn attempt(deed: &str, work: impl FnOnce() -> Result<()> + Send + 'static)
     if let Err(error) = blocking(work).await {
         tracing::warn!(%error, "could not {deed}");
     }
+}
+
+/// Starts the compaction of small files, and the automatic `ANALYZE`.
+pub fn start_table_maintenance(engine: &Arc<Engine>, tables: Tables) {
+    tokio::spawn(engine.clone().merge_small_files());
+    tokio::spawn(auto_analyze::run(engine.clone(), tables));
 }

@@ -1,6 +1,6 @@
 //! The coordinator: sessions, and the clocks and sockets around the scheduler.
 
-pub mod auto_analyze;
+mod auto_analyze;
 pub mod blocking;
 pub mod clock;
 pub mod crash;

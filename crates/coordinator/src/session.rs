@@ -45,6 +45,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 
@@ -299,7 +300,19 @@ impl Session {
 
     /// If it `is_last` in the client's text, pipeline or call, an implicit transaction commits with
     /// it. If it has rows, that is for [`Self::conclude`] to do after them.
-    pub async fn execute(
+    ///
+    /// An `async fn` is compiled by each crate that awaits it. This one holds the code of every
+    /// statement, so it is boxed, and compiled only here.
+    pub fn execute<'a>(
+        &'a mut self,
+        statement: &'a Statement,
+        parameters: Vec<Parameter>,
+        is_last: bool,
+    ) -> BoxFuture<'a, Result<Outcome>> {
+        Box::pin(self.execute_unboxed(statement, parameters, is_last))
+    }
+
+    async fn execute_unboxed(
         &mut self,
         statement: &Statement,
         parameters: Vec<Parameter>,

@@ -190,7 +190,7 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
         allow_paths: flags.allow_path,
     };
     let mut stop = std::pin::pin!(stop);
-    match pivotwell_server::run(config, &mut stop).await {
+    match pivotwell_server::run(config, Box::pin(&mut stop)).await {
         Err(error) if error.is_catalog_away() => {
             tracing::warn!(%error, "cannot start yet, or go on");
             let told_to_stop = tokio::time::timeout(Duration::from_millis(200), stop).await;

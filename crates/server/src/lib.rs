@@ -16,9 +16,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::LocalBoxFuture;
 use pivotwell_catalog::{Catalog, Member};
 pub use pivotwell_catalog::{Retention, SQLITE_WRITER_COMMAND, serve_as_sqlite_writer};
-use pivotwell_coordinator::{auto_analyze, crash, driver, housekeeping, peers, session};
+use pivotwell_coordinator::{crash, driver, housekeeping, peers, session};
 use pivotwell_formats::storage::own_files;
 use pivotwell_protocol::{Bytes, Error, Result, SqlState};
 pub use pivotwell_scheduler::Limits;
@@ -70,7 +71,14 @@ pub struct Config {
 }
 
 /// Serves until `shutdown` completes, or until the catalog has to be opened by a new process.
-pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<()> {
+///
+/// An `async fn` is compiled by each crate that awaits it. This one holds the whole coordinator, so
+/// it is boxed and not generic, and is compiled only here.
+pub fn run(config: Config, shutdown: LocalBoxFuture<'_, ()>) -> LocalBoxFuture<'_, Result<()>> {
+    Box::pin(serve(config, shutdown))
+}
+
+async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result<()> {
     let listeners = Listeners::new(&config.listeners)?;
     let (sql, flight) = (listeners.open(config.sql)?, listeners.open(config.flight)?);
     let http = listeners.open(config.http)?;
@@ -109,8 +117,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     peers::start(engine.clone(), id)?;
     crash::announce_crashes(&engine)?;
     driver::start_eviction(&engine)?;
-    tokio::spawn(engine.clone().merge_small_files());
-    tokio::spawn(auto_analyze::run(engine.clone(), tables));
+    housekeeping::start_table_maintenance(&engine, tables);
     tracing::info!(sql = %config.sql, workers = %config.workers, http = %config.http, "listening");
 
     let stopping = CancellationToken::new();
