@@ -1,6 +1,6 @@
 # What a worker is sent, and how
 
-A worker is Ballista's `Executor`, unforked. Two things around it are ours. Neither choice was
+A worker began as Ballista's `Executor`, unforked, which [has since gone](without-ballista.md). Two things around it were ours. Neither choice was
 timed against its alternative here: they were made for what the alternatives cannot do.
 
 ## Fragments are compiled on the worker
