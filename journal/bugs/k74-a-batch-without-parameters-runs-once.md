@@ -1,4 +1,4 @@
-# k74: a JDBC batch of a statement without parameters runs once (open)
+# k74: a JDBC batch of a statement without parameters runs once
 
 **How it shows.** With Arrow's JDBC driver, a prepared statement that has no `?` is added to a batch three times. It runs once, and the driver returns one count.
 
@@ -8,4 +8,21 @@
 
 **Tried.** k66's fix runs a statement once for each row of such a batch, so a driver that sends the count gets it. This one does not, and a refusal would fail every single update too.
 
-**Test.** `test_k74_…` in `tests/bugs/test_drivers.py`, expected to fail.
+**The same driver drops transactions (k78).** After `setAutoCommit(false)`, an insert and `rollback()`, the row is there. Its `commit` and `rollback` are empty methods.
+
+**Fix.** No server can see either, so the driver's writes are refused with 25006 unless `pivotwell.arrow_jdbc_writes` is on, which its URL can say. The error names PostgreSQL's driver.
+Exports and `ANALYZE` are let through: no rollback undoes the first, and running either once or twice gives the same.
+
+**Telling the driver from other Java clients.** Version 19.0 has "JDBC Flight SQL Driver" in its user agent. Version 18.3 has only `grpc-java`, as ADBC for Java and `FlightSqlClient` do.
+
+| Option | Result |
+|---|---|
+| Refuse only the named agent | Leaves 18.3 losing rollbacks. |
+| Refuse every `grpc-java` | Refuses ADBC for Java, which loses nothing: 0.20 has no transactions, and says so at `setAutoCommit(false)`. |
+| Refuse `grpc-java` unless the call has a form that the driver never sends | Chosen. The driver prepares everything, never calls `BeginTransaction`, and binds the columns that the server described. |
+
+**Cost.** Programs that wrote with this driver must change their URL or their driver. Another Java client is refused needlessly for a prepared write outside a transaction that has no values, or has the server's own column names.
+
+**Found on the way.** An update of ADBC for Java that was not prepared hung for ever. That client ends its stream only after the reply, and the server waited for the end. It now answers a `CommandStatementUpdate` after the first message.
+
+**Tests.** `test_k74_…` and `test_k78_…` in `tests/bugs/test_arrow_java.py`, with both versions. The earlier test, which wanted each entry of the batch to run, could never pass and is gone.

@@ -18,7 +18,7 @@ import pytest
 from harness import maven
 from harness.cluster import Cluster, wait_until
 from harness.proxy import Proxy
-from tests.bugs import known_issue, on_each_catalog
+from tests.bugs import on_each_catalog
 
 SMALL = {"workers": 2, "slots": 2, "memory": "512MiB", "disk": "512MiB"}
 #: 40 MB, which is more than waits for a reader.
@@ -344,7 +344,8 @@ UPDATES = """
 import java.sql.*;
 public class Updates {
     public static void main(String[] arguments) throws Exception {
-        String url = "jdbc:arrow-flight-sql://" + arguments[0] + "/?useEncryption=false";
+        String url = "jdbc:arrow-flight-sql://" + arguments[0] + "/?useEncryption=false"
+            + "&pivotwell.arrow_jdbc_writes=on";
         Connection connection = DriverManager.getConnection(url);
         try {
             connection.createStatement().executeUpdate("INSERT INTO t VALUES (2)");
@@ -565,17 +566,6 @@ def test_k73_a_driver_that_shows_no_pass_begins_no_transaction(cluster, db, tmp_
     assert "0A000" in ran.stderr and in_t(db) == [1]
 
 
-@known_issue("Arrow's JDBC driver runs a batch of a statement without parameters only once")
-def test_k74_each_entry_of_a_batch_without_parameters_runs(cluster, db, tmp_path):
-    batch = """var batch = connection.prepareStatement("INSERT INTO t VALUES (4)");
-        batch.addBatch();
-        batch.addBatch();
-        batch.executeBatch();"""
-    single = 'connection.prepareStatement("INSERT INTO t VALUES (4)").executeUpdate();'
-    run_updates(cluster, tmp_path, UPDATES.replace(single, batch))
-    assert in_t(db) == [1, 2, 3, 4, 4]
-
-
 HALVES = """
 import java.sql.*;
 public class Halves {
@@ -607,6 +597,7 @@ def test_k73_no_kind_of_begin_lets_half_a_transaction_commit(db, proxy, tmp_path
     (tmp_path / "Halves.java").write_text(HALVES % BEGINS[begin])
     driver = maven.jar("org.apache.arrow:flight-sql-jdbc-driver:18.3.0")
     url = f"jdbc:arrow-flight-sql://{proxy.address}/?useEncryption=false{login}"
+    url += "&pivotwell.arrow_jdbc_writes=on"
     java = ["java", "--add-opens=java.base/java.nio=ALL-UNNAMED", "-cp", driver]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with subprocess.Popen([*java, tmp_path / "Halves.java", url], **pipes) as program:
@@ -666,7 +657,6 @@ def test_k71_a_first_header_between_two_sessions_replaces_a_set(proxy, is_cut):
         assert ask(connection, "SHOW timezone") == [("Asia/Tokyo",)]
 
 
-@known_issue("without a user name, Arrow's JDBC driver can lose a setting at a reconnection")
 def test_k76_a_zone_of_a_driver_without_a_pass_is_refused_or_kept(proxy, tmp_path):
     (tmp_path / "Zones.java").write_text(ZONES % SETS["set_config"])
     driver = maven.jar("org.apache.arrow:flight-sql-jdbc-driver:18.3.0")

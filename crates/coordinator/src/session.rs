@@ -41,7 +41,7 @@ mod view_upgrade;
 mod views;
 mod writes;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
@@ -69,9 +69,9 @@ pub use resume::{TIME_TO_RETURN, adopt, orphaned, remind};
 use statement::Command;
 pub use statement::Statement;
 use transaction::{Provisional, Transaction};
-pub use transaction::{Remains, lost_transaction};
+pub use transaction::{Remains, lost_transaction, needs_session_token};
 use variables::Variables;
-pub use variables::{ArrowNumeric, is_variable};
+pub use variables::{ArrowNumeric, JDBC_WRITES, is_variable};
 pub use view_upgrade::upgrade_views;
 use writes::Unrecorded;
 
@@ -94,8 +94,8 @@ pub struct Session {
     variables: Variables,
     /// What `RESET` goes back to.
     at_startup: Variables,
-    /// The variables that its client has set as options of the connection, since it began.
-    options: HashSet<&'static str>,
+    /// The call at hand may commit no change of a variable. See [`Self::restrict_to_one_call`].
+    is_stateless: bool,
     transaction: Option<Transaction>,
     provisional: Option<Provisional>,
     savepoints_made: u64,
@@ -180,7 +180,7 @@ impl Session {
             sends_arrow: false,
             variables,
             at_startup,
-            options: HashSet::new(),
+            is_stateless: false,
             transaction,
             provisional: None,
             savepoints_made: 0,

@@ -9,6 +9,7 @@
 //! handle carries its text and values, and a ticket names a query and a row.
 
 mod actions;
+mod client;
 pub mod contract;
 mod cork;
 mod flight_session;

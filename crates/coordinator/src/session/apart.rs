@@ -10,6 +10,7 @@ use pivotwell_dialect::{CATALOG, SCHEMA, to_error};
 use pivotwell_protocol::{Adaptation, Error, Identity, QueryId, Result};
 use pivotwell_sql::tables::Tables;
 
+use super::variables::Variables;
 use super::{Answer, Engine, Interrupt, Session, planning};
 
 /// The last query that a statement has sent to the cluster. Clones share it.
@@ -57,13 +58,33 @@ impl Session {
         self.variables.all()
     }
 
-    /// Those that differ from what the session began with, but for what has yet to commit. The next
-    /// session may begin with an option, so those count whatever their value is.
+    /// Those that differ from what the session began with, but for what has yet to commit.
     pub fn changed_variables(&self) -> Vec<(String, String)> {
-        let pairs = self.committed_variables().all().zip(self.at_startup.all());
-        let changed = pairs.filter(|(now, before)| now != before || self.options.contains(now.0));
-        let changed = changed.filter(|(now, _)| !now.0.starts_with("transaction_"));
-        changed.map(|((name, value), _)| (name.into(), value)).collect()
+        self.committed_variables().changed_since(&self.at_startup)
+    }
+
+    /// What `RESET` goes back to, where that is not the built-in default.
+    pub fn first_values(&self) -> Vec<(String, String)> {
+        let mut values = self.at_startup.changed_since(&Variables::default());
+        values.retain(|(name, _)| name != "is_superuser");
+        values
+    }
+
+    /// For a new session that stands in for one with these [first values](Self::first_values).
+    pub fn begin_with(&mut self, first_values: Vec<(String, String)>) -> Result<()> {
+        self.at_startup = Variables::at_startup(self.identity.admin, first_values)?;
+        self.reset_all();
+        Ok(())
+    }
+
+    /// For a client whose session may be replaced between two calls without its knowing. While this
+    /// is set, a transaction that would leave a variable changed fails instead of committing.
+    pub fn restrict_to_one_call(&mut self, is_stateless: bool) {
+        self.is_stateless = is_stateless;
+    }
+
+    pub fn allows_jdbc_writes(&self) -> bool {
+        self.variables.allows_jdbc_writes()
     }
 
     pub fn arrow_numeric(&self) -> super::ArrowNumeric {

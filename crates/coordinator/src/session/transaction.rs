@@ -166,15 +166,9 @@ impl Command {
 }
 
 impl Statement {
-    /// Whether a text leaves a block open, or does nothing but set variables.
-    pub fn are_for_later_calls(text: &[Self]) -> bool {
-        let is_open = text.iter().rev().find_map(|it| match it.command {
-            Command::Transaction(Control::Begin(_)) => Some(true),
-            Command::Transaction(Control::End { chain, .. }) => Some(chain),
-            _ => None,
-        });
-        let sets = |it: &Self| matches!(it.command, Command::Set { .. });
-        is_open == Some(true) || !text.is_empty() && text.iter().all(sets)
+    /// Whether it changes something that a rollback would restore.
+    pub fn is_transactional_write(&self) -> bool {
+        self.command.writes() && self.command.is_undone_by_rollback()
     }
 
     pub fn is_commit(&self) -> bool {
@@ -242,6 +236,27 @@ impl Session {
     pub fn leave_block_to_driver(&mut self) {
         if let Some(block) = &mut self.transaction {
             (block.is_lenient, block.is_chained) = (true, true);
+        }
+    }
+
+    /// See [`Self::leave_block_to_driver`].
+    pub fn is_in_drivers_block(&self) -> bool {
+        self.block().is_some_and(|it| it.is_lenient)
+    }
+
+    /// Rolls back the open transaction, and begins no other.
+    pub async fn abandon_transaction(&mut self) {
+        self.end_transaction(false).await;
+    }
+
+    /// See [`Self::restrict_to_one_call`].
+    fn check_leaves_no_setting(&self) -> Result<()> {
+        let restricted = self.transaction.as_ref().filter(|_| self.is_stateless);
+        match restricted.and_then(|it| it.on_commit.changed_since(&it.start.variables).pop()) {
+            Some((name, _)) => {
+                Err(needs_session_token(&format!("changing \"{name}\" for later calls")))
+            }
+            None => Ok(()),
         }
     }
 
@@ -390,7 +405,6 @@ impl Session {
     pub fn set_for_good(&mut self, name: &str, value: Option<String>) -> Result<()> {
         self.set(name, value, false)?;
         let (name, value) = self.variables.show(name)?;
-        self.options.insert(name);
         if let Some(Transaction { start, savepoints, .. }) = &mut self.transaction {
             for mark in savepoints.iter_mut().map(|it| &mut it.mark).chain([start]) {
                 for variables in [&mut mark.variables, &mut mark.on_commit] {
@@ -728,6 +742,15 @@ pub fn lost_transaction() -> Error {
     Error::new(SqlState::IN_FAILED_TRANSACTION, "the transaction has ended with its session")
         .with_detail("It was rolled back, unless a COMMIT had been sent.")
         .with_hint("Send ROLLBACK, and run it again.")
+}
+
+pub fn needs_session_token(what: &str) -> Error {
+    Error::unsupported(format!("{what} from a client that shows no pass"))
+        .with_detail("It would be lost without an error if the client reconnected. It was undone.")
+        .with_hint(
+            "Connect with a user name, or send the authorization header of a reply with later \
+             calls. Or send a setting as a header, or use SET LOCAL in the same text.",
+        )
 }
 
 pub fn no_transaction(what: &str) -> Error {

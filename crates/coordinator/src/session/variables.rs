@@ -19,6 +19,10 @@ use super::transaction::{Isolation, Modes, no_transaction};
 pub const SERVER_VERSION: &str = concat!("16.0 (Pivotwell ", env!("CARGO_PKG_VERSION"), ")");
 /// A session keeps its values, and sends them with each statement that it plans.
 const LONGEST_VALUE_BYTES: usize = 8 << 10;
+/// Off by default, because Arrow's JDBC driver drops a `rollback()` and the count of a batch without
+/// parameters. On, it lets that driver write. Turn it on for a program that uses neither.
+/// See journal/bugs/k74-a-batch-without-parameters-runs-once.md.
+pub const JDBC_WRITES: &str = "pivotwell.arrow_jdbc_writes";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Variables {
@@ -231,6 +235,7 @@ const VARIABLES: &[Variable] = &[
         |all, text| switch(text).map(|to| all.modes_mut().deferrable = to),
         |all| show_switch(all.modes().deferrable),
     ),
+    remembered(JDBC_WRITES, "off", SWITCH),
     remembered("application_name", "", ANY),
     // A schema that does not exist is passed over, as in PostgreSQL.
     remembered(
@@ -375,6 +380,18 @@ impl Variables {
 
     pub fn all(&self) -> impl Iterator<Item = (&'static str, String)> {
         VARIABLES.iter().map(|variable| self.entry(variable))
+    }
+
+    /// Those with another value than in `before`, without the modes of a transaction.
+    pub fn changed_since(&self, before: &Self) -> Vec<(String, String)> {
+        let changed = self.all().zip(before.all()).filter(|(now, before)| now != before);
+        let lasting = changed.filter(|((name, _), _)| !name.starts_with("transaction_"));
+        lasting.map(|((name, value), _)| (name.into(), value)).collect()
+    }
+
+    pub fn allows_jdbc_writes(&self) -> bool {
+        self.remembered.get(JDBC_WRITES).and_then(|it| switch(&it.trim().to_lowercase()))
+            == Some(true)
     }
 
     pub fn reported(&self) -> impl Iterator<Item = (&'static str, String)> {

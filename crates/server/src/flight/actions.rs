@@ -14,6 +14,7 @@ use bytes::Bytes;
 use pivotwell_protocol::{Error, Result};
 use prost::Message;
 
+use super::client::Restrictions;
 use super::contract::{INTERRUPT, PROGRESS, Position, REMIND, ResultId, malformed};
 use super::flight_session::FlightSession;
 use super::options;
@@ -43,11 +44,11 @@ impl Service {
             "CreatePreparedStatement" => {
                 let request: ActionCreatePreparedStatementRequest = unpack(body)?;
                 flight_session.check_transaction(request.transaction_id.as_deref())?;
-                pack(
-                    &flight_session
-                        .failing(Prepared::new(&request.query).created(flight_session).await)
-                        .await?,
-                )
+                let transaction =
+                    request.transaction_id.filter(|_| !self.client.pass_has_transaction);
+                let prepared = Prepared { transaction, ..Prepared::new(&request.query) };
+                let created = prepared.created(flight_session, self.client).await;
+                pack(&flight_session.failing(created).await?)
             }
             "ClosePreparedStatement" => return Ok(None),
             "BeginTransaction" => {
@@ -67,7 +68,12 @@ impl Service {
                 let ended = async {
                     flight_session.check_transaction(commit.then_some(&request.transaction_id))?;
                     flight_session.with_session(Session::unchain).await;
-                    run(flight_session, if commit { "COMMIT" } else { "ROLLBACK" }).await
+                    let sql = if commit { "COMMIT" } else { "ROLLBACK" };
+                    let restrictions = self.client.restrictions(true);
+                    flight_session
+                        .update(sql.into(), vec![Vec::new()], restrictions)
+                        .await
+                        .map(drop)
                 };
                 let ended = ended.await;
                 if ended.is_err() {
@@ -88,13 +94,13 @@ impl Service {
             }
             "SetSessionOptions" => {
                 let given = Message::decode(body).map_err(malformed)?;
-                flight_session
-                    .with_session(|session| options::set(session, given))
-                    .await
-                    .encode_to_vec()
+                self.may_change_session();
+                let setting = |session: &mut _| options::set(session, given, self.client.has_pass);
+                flight_session.with_session(setting).await?.encode_to_vec()
             }
             "GetSessionOptions" => flight_session.with_session(options::get).await.encode_to_vec(),
             "CloseSession" => {
+                self.may_change_session();
                 flight_session.with_session(Session::unchain).await;
                 // The first may only tell of what an earlier session has lost.
                 let _ = run(flight_session, "ROLLBACK").await;
@@ -135,7 +141,7 @@ impl Service {
 }
 
 async fn run(flight_session: &Arc<FlightSession>, sql: &str) -> Result<()> {
-    flight_session.update(sql.into(), vec![Vec::new()]).await.map(drop)
+    flight_session.update(sql.into(), vec![Vec::new()], Restrictions::default()).await.map(drop)
 }
 
 fn unpack<M: ProstMessageExt>(body: Bytes) -> Result<M> {

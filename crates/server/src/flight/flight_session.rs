@@ -3,7 +3,7 @@
 //! Statements start one at a time, and any number of their answers may then be read at once. So
 //! each statement has an [`Interrupt`] of its own.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
@@ -13,13 +13,14 @@ use pivotwell_sql::tables::Tables;
 use tokio::sync::OwnedMutexGuard;
 
 use super::Server;
+use super::client::Restrictions;
 use super::contract::{Progress, ResultId, malformed};
 use super::pass::{Carried, Record};
 use super::results::Delivery;
 use pivotwell_coordinator::listener::Seat;
 use pivotwell_coordinator::session::{
     Account, Activity, ArrowNumeric, Done, Interrupt, LatestQuery, Outcome, Parameter, Session,
-    Statement, lost_transaction,
+    Statement, lost_transaction, needs_session_token,
 };
 
 pub struct FlightSession {
@@ -37,7 +38,7 @@ pub struct FlightSession {
     left: Mutex<(Carried, Tables, ArrowNumeric)>,
     record: tokio::sync::Mutex<Record>,
     /// The value that each variable last had in a header.
-    headers: Mutex<HashMap<String, String>>,
+    headers: Mutex<BTreeMap<String, String>>,
     /// The tokens that have been found good on this connection.
     tokens: Mutex<HashSet<String>>,
     _seat: Seat,
@@ -78,14 +79,17 @@ impl FlightSession {
     pub fn new(
         server: &Server,
         identity: Identity,
-        at_startup: Vec<(String, String)>,
-        carried: Carried,
+        mut at_startup: Vec<(String, String)>,
+        mut carried: Carried,
     ) -> Result<Self> {
         let engine = &server.engine;
         let _seat = engine.listeners.seat(&identity)?;
-        // A setting hides the header that this session begins with, unless that is a new one.
-        let obeyed = at_startup.iter().filter(|(name, _)| !carried.has_setting(name));
-        let headers = Mutex::new(obeyed.chain(&carried.headers).cloned().collect());
+        // A session that stands in for another begins as that did, and then obeys the new headers.
+        if carried.first_values.is_some() {
+            at_startup.clear();
+        }
+        carried.headers.extend(at_startup.iter().cloned());
+        let headers = Mutex::new(carried.headers.clone());
         let mut session = Session::new(engine.clone(), identity.clone(), at_startup)?;
         session.sends_arrow = true;
         let id = carried.transaction.as_ref().map_or_else(rand::random, |(id, _)| *id);
@@ -138,8 +142,7 @@ impl FlightSession {
     pub async fn carried(self: &Arc<Self>, may_be_missed: bool) -> Result<Carried> {
         let mut record = self.record.lock().await;
         let (mut now, catalog) = (self.left.lock().0.clone(), self.server.engine.catalog());
-        let headers = self.headers.lock().clone();
-        now.headers = headers.into_iter().filter(|(name, _)| now.has_setting(name)).collect();
+        now.headers = self.headers.lock().clone();
         let is_in_block = now.transaction.is_some();
         match record.update(now, may_be_missed, catalog, &self.identity.name).await {
             Err(error) if is_in_block => self.failing(Err(error)).await,
@@ -195,17 +198,6 @@ impl FlightSession {
         self.turn().await.fail().await;
     }
 
-    /// For a client that shows no pass. It could lose its session unawares, and go on without it.
-    pub async fn check_stateless(self: &Arc<Self>, sql: &str) -> Result<()> {
-        let statements = self.turn().await.parse_with_marks(sql).await?;
-        if !Statement::are_for_later_calls(&statements) {
-            return Ok(());
-        }
-        Err(Error::unsupported("BEGIN or SET from a driver that shows no pass").with_hint(
-            "Connect with a user name, since drivers then return the authorization header.",
-        ))
-    }
-
     /// Runs `work` as a new statement. A caller that goes away cancels it, and it still ends in
     /// order.
     pub async fn as_statement<T, Work>(
@@ -247,10 +239,12 @@ impl FlightSession {
         self: &Arc<Self>,
         sql: String,
         parameters: Vec<Parameter>,
+        restrictions: Restrictions,
     ) -> Result<(Outcome, Interrupt)> {
         let work = |mut session: Turn| async move {
+            let call = Call::begin(&mut session, restrictions);
             let running = async {
-                let mut answer = match run_text(&mut session, &sql, parameters, true).await? {
+                let mut answer = match call.run_text(&mut session, &sql, parameters, true).await? {
                     Outcome::Rows(answer) => session.before_commit(answer).await?,
                     done => return Ok(done),
                 };
@@ -266,7 +260,7 @@ impl FlightSession {
                 Ok(Outcome::Rows(answer))
             };
             let outcome = running.await;
-            let outcome = end_call(&mut session, outcome).await?;
+            let outcome = call.end(&mut session, outcome).await?;
             if matches!(outcome, Outcome::Done(_)) {
                 session.end_statement();
             }
@@ -281,8 +275,10 @@ impl FlightSession {
         self: &Arc<Self>,
         sql: String,
         mut runs: Vec<Vec<Parameter>>,
+        restrictions: Restrictions,
     ) -> Result<Option<i64>> {
         let work = |mut session: Turn| async move {
+            let call = Call::begin(&mut session, restrictions);
             let running = async {
                 // Where there is nothing to bind, drivers send a batch without rows.
                 if runs.is_empty() && parameters_of(&session.parse_with_marks(&sql).await?) == 0 {
@@ -293,7 +289,8 @@ impl FlightSession {
                     if number > 1 {
                         next_statement(&session).await?;
                     }
-                    let outcome = run_text(&mut session, &sql, parameters, number == count).await?;
+                    let outcome =
+                        call.run_text(&mut session, &sql, parameters, number == count).await?;
                     let tag = finish(outcome).await?;
                     let rows = tag.rsplit(' ').next().and_then(|count| count.parse::<i64>().ok());
                     touched = touched.zip(rows).map(|(before, rows)| before + rows);
@@ -301,7 +298,7 @@ impl FlightSession {
                 Ok(touched)
             };
             let touched = running.await;
-            end_call(&mut session, touched).await
+            call.end(&mut session, touched).await
         };
         let (touched, interrupt) = self.as_statement(work).await?;
         interrupt.end();
@@ -363,36 +360,64 @@ impl Drop for FlightSession {
     }
 }
 
-/// Returns the outcome of the last statement of `sql`, which `is_last` in its call too.
-async fn run_text(
-    session: &mut Session,
-    sql: &str,
-    parameters: Vec<Parameter>,
-    is_last: bool,
-) -> Result<Outcome> {
-    let mut outcome = Outcome::Done(Done::default());
-    let statements = session.parse_with_marks(sql).await?;
-    let wanted = parameters_of(&statements);
-    if parameters.len() != wanted {
-        let given = parameters.len();
-        return Err(malformed(format!("{given} values were bound to {wanted} parameters")));
+/// The statements of one call.
+struct Call {
+    restrictions: Restrictions,
+    began_in_block: bool,
+}
+
+impl Call {
+    fn begin(session: &mut Session, restrictions: Restrictions) -> Self {
+        session.restrict_to_one_call(restrictions.is_stateless);
+        Self { restrictions, began_in_block: session.in_transaction() }
     }
-    for (number, statement) in (1..).zip(&statements) {
-        if number > 1 {
-            session.interrupt().guard(finish(outcome)).await?;
-            next_statement(session).await?;
+
+    /// Outside a block, a call is one transaction.
+    async fn end<T>(self, session: &mut Session, outcome: Result<T>) -> Result<T> {
+        if self.restrictions.is_stateless && !self.began_in_block && session.in_transaction() {
+            session.abandon_transaction().await;
+            return outcome.and(Err(needs_session_token("leaving a transaction open")));
         }
-        let is_last = is_last && number == statements.len();
-        let loses_changes =
-            statement.is_commit() && session.has_failed() && session.has_uncommitted_changes();
-        outcome = session.execute(statement, parameters.clone(), is_last).await?;
-        // Flight SQL has no tag by which to say so.
-        if loses_changes {
-            let message = "the transaction had failed, and was rolled back";
-            return Err(Error::new(SqlState::IN_FAILED_TRANSACTION, message));
+        match &outcome {
+            Ok(_) => session.conclude().await?,
+            Err(_) => session.fail().await,
         }
+        outcome
     }
-    Ok(outcome)
+
+    /// Returns the outcome of the last statement of `sql`, which `is_last` in its call too.
+    async fn run_text(
+        &self,
+        session: &mut Session,
+        sql: &str,
+        parameters: Vec<Parameter>,
+        is_last: bool,
+    ) -> Result<Outcome> {
+        let mut outcome = Outcome::Done(Done::default());
+        let statements = session.parse_with_marks(sql).await?;
+        self.restrictions.check_writes(session, &statements)?;
+        let wanted = parameters_of(&statements);
+        if parameters.len() != wanted {
+            let given = parameters.len();
+            return Err(malformed(format!("{given} values were bound to {wanted} parameters")));
+        }
+        for (number, statement) in (1..).zip(&statements) {
+            if number > 1 {
+                session.interrupt().guard(finish(outcome)).await?;
+                next_statement(session).await?;
+            }
+            let is_last = is_last && number == statements.len();
+            let loses_changes =
+                statement.is_commit() && session.has_failed() && session.has_uncommitted_changes();
+            outcome = session.execute(statement, parameters.clone(), is_last).await?;
+            // Flight SQL has no tag by which to say so.
+            if loses_changes {
+                let message = "the transaction had failed, and was rolled back";
+                return Err(Error::new(SqlState::IN_FAILED_TRANSACTION, message));
+            }
+        }
+        Ok(outcome)
+    }
 }
 
 fn parameters_of(statements: &[Statement]) -> usize {
@@ -405,15 +430,6 @@ async fn next_statement(session: &Session) -> Result<()> {
     session.end_statement();
     session.begin_statement();
     Ok(())
-}
-
-/// Outside a block, a call is one transaction.
-async fn end_call<T>(session: &mut Session, outcome: Result<T>) -> Result<T> {
-    match &outcome {
-        Ok(_) => session.conclude().await?,
-        Err(_) => session.fail().await,
-    }
-    outcome
 }
 
 /// Reads past the rows, if there are any, and returns the tag.

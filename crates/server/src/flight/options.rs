@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use pivotwell_dialect::{CATALOG, SCHEMA};
-use pivotwell_protocol::SqlState;
+use pivotwell_protocol::{Result, SqlState};
 use prost::{Message, Oneof};
 
-use pivotwell_coordinator::session::Session;
+use pivotwell_coordinator::session::{Session, needs_session_token};
 
 /// Drivers set and read these two, which cannot change.
 const PLACES: [(&str, &str); 2] = [("catalog", CATALOG), ("schema", SCHEMA)];
@@ -62,7 +62,11 @@ pub struct Verdict {
     code: i32,
 }
 
-pub fn set(session: &mut Session, given: Options) -> Refusals {
+pub fn set(session: &mut Session, given: Options, has_pass: bool) -> Result<Refusals> {
+    let is_variable = |name: &&String| PLACES.iter().all(|(place, _)| place != name);
+    if let Some(name) = given.options.keys().find(is_variable).filter(|_| !has_pass) {
+        return Err(needs_session_token(&format!("setting the option \"{name}\"")));
+    }
     let refusals = given.options.into_iter().filter_map(|(name, value)| {
         let text = value.kind.map(|kind| match kind {
             Kind::Text(text) => text,
@@ -80,7 +84,7 @@ pub fn set(session: &mut Session, given: Options) -> Refusals {
         };
         Some((name, Verdict { code }))
     });
-    Refusals { by_name: refusals.collect() }
+    Ok(Refusals { by_name: refusals.collect() })
 }
 
 pub fn get(session: &mut Session) -> Options {

@@ -27,6 +27,14 @@ pub fn decode(messages: &[FlightData]) -> Result<Vec<Vec<Parameter>>> {
     decoded.unwrap_or_else(|_| Err(malformed("the parameters are not valid Arrow")))
 }
 
+/// The names of the columns. There are none if the messages have no valid schema.
+pub fn names(messages: &[FlightData]) -> Vec<&str> {
+    let schema =
+        messages.iter().find_map(|it| root_as_message(&it.data_header).ok()?.header_as_schema());
+    let fields = schema.and_then(|it| it.fields()).into_iter().flatten();
+    fields.map(|field| field.name().unwrap_or_default()).collect()
+}
+
 fn batches(messages: &[FlightData]) -> Result<Vec<RecordBatch>> {
     let (mut schema, mut dictionaries) = (None::<SchemaRef>, HashMap::new());
     let mut batches = Vec::new();

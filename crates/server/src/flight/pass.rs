@@ -3,10 +3,12 @@
 //! A client's library may reconnect unasked. The new session then either is as the old one was, or
 //! fails its first statement and says what was lost.
 //!
-//! A driver takes the pass of a stream only at the stream's end. For a `DoGet` or a `DoPut` that
-//! may be long after later calls, or never, so they replace no pass. What a `DoPut` or a prepared
-//! statement changes is [recorded](Record) in the catalog instead, where the next session looks for something newer. So
-//! is the first change in a driver's transaction, whose commit thus rests on no order of replies.
+//! A client may miss a pass: drivers take that of a stream only at the stream's end, and many keep
+//! the one of their login for ever. So what a statement changes is also [recorded](Record) in the
+//! catalog, where the next session looks for something newer. So is the first change in a driver's
+//! transaction, whose commit thus rests on no order of replies.
+
+use std::collections::BTreeMap;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
@@ -24,6 +26,7 @@ const TRANSACTION: &str = "open transaction";
 const TOO_LONG: &str = "lost settings";
 /// Begins the name of a header.
 const HEADER: &str = "header ";
+const FIRST_VALUES: &str = "first values";
 const VERSION: &str = "pass version";
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,10 +54,12 @@ impl Default for Version {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Carried {
-    /// What was `SET`, and has committed.
+    /// What `RESET` goes back to. `None` leaves that to the user's defaults and the first headers.
+    pub first_values: Option<Vec<(String, String)>>,
+    /// What has changed since, and has committed.
     pub settings: Vec<(String, String)>,
-    /// The last value that each of those had in a header. A later one replaces the setting.
-    pub headers: Vec<(String, String)>,
+    /// The last value that each variable had in a header. Another value replaces the setting.
+    pub headers: BTreeMap<String, String>,
     pub has_lost_settings: bool,
     /// The open block, with the id by which the client knows it.
     pub transaction: Option<(u64, Remains)>,
@@ -102,7 +107,8 @@ impl Carried {
         let transaction = session.remains().map(|remains| (id, remains));
         let has_lost_settings = session.has_yet_to_tell_of(&lost_settings());
         let (settings, version) = (session.changed_variables(), Version::default());
-        Self { settings, headers: Vec::new(), has_lost_settings, transaction, version }
+        let (first_values, headers) = (Some(session.first_values()), BTreeMap::new());
+        Self { first_values, settings, headers, has_lost_settings, transaction, version }
     }
 
     /// What the catalog has instead, if the client has missed that.
@@ -111,10 +117,6 @@ impl Carried {
         let recorded = blocking(move || catalog.recorded_pass(&user, session)).await?;
         let recorded = recorded.and_then(|it| Self::decode(&it));
         Ok(recorded.filter(|it| it.version.number() > self.version.number()).unwrap_or(self))
-    }
-
-    pub fn has_setting(&self, name: &str) -> bool {
-        self.settings.iter().any(|(own, _)| own.eq_ignore_ascii_case(name))
     }
 
     /// Whether neither has a setting or a change that the other would lose.
@@ -126,11 +128,15 @@ impl Carried {
             })
         };
         self.settings == other.settings
+            && self.headers == other.headers
             && self.has_lost_settings == other.has_lost_settings
             && block(self) == block(other)
     }
 
     pub fn restore(self, session: &mut Session) -> Result<()> {
+        if let Some(values) = self.first_values {
+            session.begin_with(values)?;
+        }
         for (name, value) in self.settings {
             session.set(&name, Some(value), false)?;
         }
@@ -146,6 +152,9 @@ impl Carried {
     pub fn encode(&self) -> String {
         let mut pairs = self.settings.clone();
         pairs.extend(self.headers.iter().map(|(name, it)| (format!("{HEADER}{name}"), it.clone())));
+        if let Some(values) = &self.first_values {
+            pairs.push((FIRST_VALUES.into(), serde_json::to_string(values).unwrap_or_default()));
+        }
         let fits = serde_json::to_vec(&pairs).is_ok_and(|it| it.len() <= MAX_SETTINGS_BYTES);
         if !fits || self.has_lost_settings {
             pairs = vec![(TOO_LONG.into(), String::new())];
@@ -169,9 +178,10 @@ impl Carried {
             match &*name {
                 TOO_LONG => carried.has_lost_settings = true,
                 TRANSACTION => carried.transaction = Some(serde_json::from_str(&value).ok()?),
+                FIRST_VALUES => carried.first_values = Some(serde_json::from_str(&value).ok()?),
                 VERSION => carried.version = serde_json::from_str(&value).ok()?,
                 _ => match name.strip_prefix(HEADER) {
-                    Some(header) => carried.headers.push((header.into(), value)),
+                    Some(header) => drop(carried.headers.insert(header.into(), value)),
                     None => carried.settings.push((name, value)),
                 },
             }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use pivotwell_protocol::{Error, Result, SqlState};
 use prost::Message;
 
+use super::client::Client;
 use super::contract::malformed;
 use super::flight_session::{FlightSession, Turn};
 use super::pages::{client_schema, schema_bytes};
@@ -24,11 +25,15 @@ pub struct Prepared {
     pub sql: String,
     #[prost(message, repeated, tag = "2")]
     pub values: Vec<FlightData>,
+    /// The transaction that it was prepared in, if the client's pass does not know of that. After a
+    /// reconnection the statement then fails, and does not commit by itself.
+    #[prost(bytes = "bytes", optional, tag = "3")]
+    pub transaction: Option<Bytes>,
 }
 
 impl Prepared {
     pub fn new(sql: &str) -> Self {
-        Self { sql: sql.into(), values: Vec::new() }
+        Self { sql: sql.into(), values: Vec::new(), transaction: None }
     }
 
     pub fn of_handle(handle: Bytes) -> Result<Self> {
@@ -37,6 +42,12 @@ impl Prepared {
 
     pub fn handle(&self) -> Bytes {
         self.encode_to_vec().into()
+    }
+
+    /// Whether its values are in columns of other names than [`Self::created`] gives them.
+    pub fn binds_own_columns(&self) -> bool {
+        let names = parameters::names(&self.values);
+        names.into_iter().zip(1..).any(|(name, number)| name != parameter_name(number))
     }
 
     /// The values for each time that it is to run.
@@ -79,6 +90,7 @@ impl Prepared {
     pub async fn created(
         &self,
         flight_session: &Arc<FlightSession>,
+        client: Client,
     ) -> Result<ActionCreatePreparedStatementResult> {
         let Description { parameters, columns } = match self.describe(flight_session).await {
             // The types of the values may yet settle what the text alone leaves open.
@@ -95,7 +107,9 @@ impl Prepared {
             described => described?,
         };
         let fields = parameters.into_iter().filter_map(|it| it.data_type).zip(1..);
-        let fields = fields.map(|(kind, number)| Field::new(format!("${number}"), kind, true));
+        let fields = fields.map(|(kind, number)| {
+            Field::new(parameter_name(number), client.parameter_type(&kind), true)
+        });
         let parameters = Schema::new(fields.collect::<Vec<_>>());
         Ok(ActionCreatePreparedStatementResult {
             prepared_statement_handle: self.handle(),
@@ -106,6 +120,10 @@ impl Prepared {
             parameter_schema: schema_bytes(&client_schema(&parameters, Default::default()))?,
         })
     }
+}
+
+fn parameter_name(number: usize) -> String {
+    format!("${number}")
 }
 
 pub fn no_columns() -> Arc<Schema> {

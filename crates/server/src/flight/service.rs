@@ -19,6 +19,7 @@ use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::actions::ACTIONS;
+use super::client::{Client, Restrictions};
 use super::contract::{Position, ResultId, malformed, status};
 use super::flight_session::FlightSession;
 use super::pages::{client_schema, message, schema_bytes, schema_message};
@@ -33,10 +34,9 @@ const POLL_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Service {
     pub peer: Peer,
-    /// Whether the call has shown one.
-    pub has_pass: bool,
-    /// Set if it runs a prepared statement. Not every driver takes the pass of the reply.
-    pub is_prepared: Arc<AtomicBool>,
+    pub client: Client,
+    /// Set if the call may change the session, and its client may miss the pass of the reply.
+    pub must_record: Arc<AtomicBool>,
     /// The address that the client called.
     pub reached_as: String,
     pub server: Server,
@@ -55,7 +55,7 @@ enum Started {
 /// What a `DoPut` has brought.
 enum Put {
     Bound(Prepared),
-    Update(String, Vec<Vec<Parameter>>),
+    Update(String, Vec<Vec<Parameter>>, Restrictions),
 }
 
 impl Service {
@@ -73,16 +73,10 @@ impl Service {
             let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(descriptor.cmd.clone()));
             return complete(schema_bytes(batch.schema_ref())?, vec![endpoint]);
         };
-        if let Command::CommandPreparedStatementQuery(_) = command {
-            self.is_prepared.store(true, Relaxed);
-            if !self.has_pass {
-                self.flight_session
-                    .failing(self.flight_session.check_stateless(&prepared.sql).await)
-                    .await?;
-            }
-        }
+        self.may_change_session();
+        let restrictions = self.restrictions(&command, &prepared);
         let values = self.flight_session.failing(prepared.only_run().await).await?;
-        match self.flight_session.run(prepared.sql, values).await? {
+        match self.flight_session.run(prepared.sql, values, restrictions).await? {
             (Outcome::Rows(answer), interrupt) => {
                 let (results, identity) = (&self.server.results, &self.flight_session.identity);
                 Ok(Started::Rows(
@@ -111,6 +105,17 @@ impl Service {
         }
     }
 
+    pub(super) fn may_change_session(&self) {
+        self.must_record.store(!self.client.takes_every_pass(), Relaxed);
+    }
+
+    /// Arrow's JDBC driver prepares every statement, and binds the columns that it was told of.
+    fn restrictions(&self, command: &Command, prepared: &Prepared) -> Restrictions {
+        use Command::{CommandStatementQuery, CommandStatementUpdate};
+        let is_unprepared = matches!(command, CommandStatementQuery(_) | CommandStatementUpdate(_));
+        self.client.restrictions(is_unprepared || prepared.binds_own_columns())
+    }
+
     /// `None` if the command holds no SQL.
     fn statement(&self, command: &Command) -> Result<Option<Prepared>> {
         let written = |sql, transaction: &Option<Bytes>| {
@@ -125,7 +130,9 @@ impl Service {
             Command::CommandPreparedStatementUpdate(it) => &it.prepared_statement_handle,
             _ => return Ok(None),
         };
-        Prepared::of_handle(handle.clone()).map(Some)
+        let prepared = Prepared::of_handle(handle.clone())?;
+        self.flight_session.check_transaction(prepared.transaction.as_deref())?;
+        Ok(Some(prepared))
     }
 
     async fn browse(&self, command: Command) -> Result<RecordBatch> {
@@ -265,24 +272,26 @@ impl Service {
                 let prepared_statement_handle = Some(query.handle());
                 DoPutPreparedStatementResult { prepared_statement_handle }.encode_to_vec()
             }
-            Put::Update(sql, runs) => {
-                let touched = self.flight_session.update(sql, runs).await?;
+            Put::Update(sql, runs, restrictions) => {
+                let touched = self.flight_session.update(sql, runs, restrictions).await?;
                 DoPutUpdateResult { record_count: touched.unwrap_or(0) }.encode_to_vec()
             }
         })
     }
 
     async fn receive(&self, mut incoming: Streaming<FlightData>) -> Result<Put> {
-        let (mut values, mut bytes) = (Vec::new(), 0);
-        while let Some(data) = incoming.message().await.map_err(|it| malformed(it.message()))? {
+        let mut first = next(&mut incoming).await?.unwrap_or_default();
+        let command = command(descriptor_of(&mut first)?.cmd)?;
+        let (mut bytes, mut values) = (first.encoded_len(), vec![first]);
+        // That command has no values, and Arrow's Java client ends its stream only after the reply.
+        let has_values = !matches!(command, Command::CommandStatementUpdate(_));
+        while has_values && let Some(data) = next(&mut incoming).await? {
             bytes += data.encoded_len() + size_of::<FlightData>();
             if bytes > parameters::MAX_BYTES {
                 return Err(parameters::too_many());
             }
             values.push(data);
         }
-        let descriptor = values.first_mut().and_then(|first| first.flight_descriptor.take());
-        let command = command(descriptor.ok_or_else(|| malformed("it has no descriptor"))?.cmd)?;
         let Some(prepared) = self.statement(&command)? else {
             self.browse(command).await?;
             return Err(malformed("that command takes no values"));
@@ -292,17 +301,12 @@ impl Service {
             prepared.only_run().await?;
             return Ok(Put::Bound(prepared));
         }
-        if !self.has_pass {
-            self.flight_session.check_stateless(&prepared.sql).await?;
-        }
-        let runs = prepared.runs().await?;
-        Ok(Put::Update(prepared.sql, runs))
+        let (runs, restrictions) = (prepared.runs().await?, self.restrictions(&command, &prepared));
+        Ok(Put::Update(prepared.sql, runs, restrictions))
     }
 
     async fn exchange(&self, mut incoming: Streaming<FlightData>) -> Result<Messages<FlightData>> {
-        let first = incoming.message().await.map_err(|it| malformed(it.message()))?;
-        let descriptor = first.and_then(|first| first.flight_descriptor);
-        let ticket = descriptor.ok_or_else(|| malformed("it has no descriptor"))?.cmd;
+        let ticket = descriptor_of(&mut next(&mut incoming).await?.unwrap_or_default())?.cmd;
         let unbroken = incoming.take_while(|it| std::future::ready(it.is_ok()));
         let confirmations = unbroken.filter_map(|data| async {
             let count = String::from_utf8_lossy(&data.ok()?.app_metadata).parse();
@@ -378,6 +382,14 @@ impl FlightService for Service {
         };
         reply(Ok(all(ACTIONS.map(action))))
     }
+}
+
+async fn next(incoming: &mut Streaming<FlightData>) -> Result<Option<FlightData>> {
+    incoming.message().await.map_err(|it| malformed(it.message()))
+}
+
+fn descriptor_of(first: &mut FlightData) -> Result<FlightDescriptor> {
+    first.flight_descriptor.take().ok_or_else(|| malformed("it has no descriptor"))
 }
 
 fn is_loopback(address: &str) -> bool {

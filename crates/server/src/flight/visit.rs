@@ -22,6 +22,7 @@ use tonic::codegen::Service as _;
 use tonic::{Code, Status};
 
 use super::Server;
+use super::client::Client;
 use super::contract::{BETWEEN_TOKEN_AND_SESSION, SESSION_HEADER, USER_HEADER, malformed, status};
 use super::flight_session::FlightSession;
 use super::incoming::Allowance;
@@ -75,11 +76,15 @@ impl Visit {
             return Ok(status(error).into_http());
         }
         let reached_as = request.uri().authority().map(ToString::to_string).unwrap_or_default();
-        let has_pass = matches!(Credentials::read(request.headers()), Ok(Credentials::Pass { .. }));
-        let is_prepared = Arc::new(AtomicBool::new(false));
+        let shown = match Credentials::read(request.headers()) {
+            Ok(Credentials::Pass { carried, .. }) => Some(carried),
+            _ => session_in(request.headers()),
+        };
+        let client = Client::new(request.headers(), shown.as_ref());
+        let (has_pass, must_record) = (client.has_pass, Arc::new(AtomicBool::new(false)));
         let service = Service {
-            is_prepared: is_prepared.clone(),
-            has_pass,
+            must_record: must_record.clone(),
+            client,
             peer: self.peer,
             reached_as,
             server: self.server.clone(),
@@ -102,7 +107,7 @@ impl Visit {
         if is_get && has_pass {
             return Ok(response);
         }
-        let carried = match flight_session.carried(is_put || is_prepared.load(Relaxed)).await {
+        let carried = match flight_session.carried(is_put || must_record.load(Relaxed)).await {
             Ok(carried) => carried,
             Err(error) => return Ok(status(error).into_http()),
         };
@@ -174,12 +179,12 @@ impl Visit {
             return Ok(flight_session.clone());
         }
         let catalog = self.server.engine.catalog();
-        let carried = match (earlier, credentials, headers.get(SESSION_HEADER)) {
+        let carried = match (earlier, credentials, headers.contains_key(SESSION_HEADER)) {
             (Some(terminated), ..) => terminated.carried(false).await?,
             (_, Credentials::Pass { carried, .. }, _) => {
                 carried.latest(catalog, &identity.name).await?
             }
-            (.., Some(header)) => (header.to_str().ok().and_then(Carried::decode))
+            (.., true) => session_in(headers)
                 .ok_or_else(|| malformed("the session's header is not from a pass"))?,
             _ => Carried::default(),
         };
@@ -218,6 +223,11 @@ fn pass(token: &str, carried: &Carried) -> Option<HeaderValue> {
     let mut pass = HeaderValue::try_from(pass).ok()?;
     pass.set_sensitive(true);
     Some(pass)
+}
+
+/// The part of a pass without the login, which a client shows beside a password.
+fn session_in(headers: &HeaderMap) -> Option<Carried> {
+    Carried::decode(headers.get(SESSION_HEADER)?.to_str().ok()?)
 }
 
 /// The headers of a call that are named like variables.

@@ -107,6 +107,7 @@ impl Session {
 
     /// Ends the transaction only if it commits. `term` is that of a query that ends with it.
     async fn try_to_commit(&mut self, term: Option<Term>) -> Result<()> {
+        self.check_leaves_no_setting()?;
         let has_changes = self.tables().catalog().has_changes();
         let outcome = if has_changes { self.commit_with_all_files(term).await } else { Ok(()) };
         let state = outcome.as_ref().err().map(|error| error.state);

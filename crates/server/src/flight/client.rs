@@ -1,0 +1,111 @@
+//! What a call's headers say about its client, and what that client cannot be trusted with.
+//!
+//! Arrow's JDBC driver needs two precautions. It binds every time in milliseconds, whatever unit the
+//! parameter has. And it sends no `commit()`, no `rollback()` and no count for a batch without
+//! parameters, so its writes can differ from what its program asked for.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, TimeUnit};
+use hyper::header::{HeaderMap, USER_AGENT};
+use pivotwell_coordinator::session::{JDBC_WRITES, Session, Statement};
+use pivotwell_protocol::{Error, Result, SqlState};
+
+use super::contract::USER_HEADER;
+use super::pass::Carried;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Library {
+    Shell,
+    /// Arrow's JDBC driver, which names itself from version 19 on.
+    Jdbc,
+    /// An earlier JDBC driver, ADBC for Java or `FlightSqlClient`: their headers are the same.
+    Java,
+    Other,
+}
+
+#[derive(Clone, Copy)]
+pub struct Client {
+    library: Library,
+    /// Without a pass, its next connection cannot be told from a new client's.
+    pub has_pass: bool,
+    /// Whether the pass is from a reply inside a transaction.
+    pub pass_has_transaction: bool,
+}
+
+/// What the statements of one call may not do.
+#[derive(Clone, Copy, Default)]
+pub struct Restrictions {
+    /// Leave a setting changed or a transaction open.
+    pub is_stateless: bool,
+    /// Write, unless the session has opted in.
+    may_be_jdbc: bool,
+}
+
+impl Client {
+    pub fn new(headers: &HeaderMap, pass: Option<&Carried>) -> Self {
+        let agent = headers.get(USER_AGENT).and_then(|it| it.to_str().ok()).unwrap_or_default();
+        let library = match agent {
+            _ if agent.contains("JDBC Flight SQL Driver") => Library::Jdbc,
+            _ if agent.contains("grpc-java") => Library::Java,
+            _ if agent.contains("tonic") && headers.contains_key(USER_HEADER) => Library::Shell,
+            _ => Library::Other,
+        };
+        let pass_has_transaction = pass.is_some_and(|it| it.transaction.is_some());
+        Self { library, has_pass: pass.is_some(), pass_has_transaction }
+    }
+
+    /// Many libraries repeat the pass of their login for ever, and ignore those of later replies.
+    pub fn takes_every_pass(self) -> bool {
+        self.library == Library::Shell
+    }
+
+    /// `is_unlike_jdbc` says that the call has a form that Arrow's JDBC driver never sends.
+    pub fn restrictions(self, is_unlike_jdbc: bool) -> Restrictions {
+        let may_be_jdbc =
+            self.library == Library::Jdbc || self.library == Library::Java && !is_unlike_jdbc;
+        Restrictions { is_stateless: !self.has_pass, may_be_jdbc }
+    }
+
+    /// The type in which the client is asked to bind a parameter of type `own`.
+    pub fn parameter_type(self, own: &DataType) -> DataType {
+        use DataType::*;
+        match own {
+            _ if !matches!(self.library, Library::Jdbc | Library::Java) => own.clone(),
+            // The JDBC driver sends the time on the JVM's clock, also for a type with a time zone.
+            // Without one, that is read in the session's time zone and not as UTC.
+            Timestamp(..) => Timestamp(TimeUnit::Millisecond, None),
+            Time32(_) | Time64(_) => Time32(TimeUnit::Millisecond),
+            List(item) => {
+                let item = Field::clone(item).with_data_type(self.parameter_type(item.data_type()));
+                List(Arc::new(item))
+            }
+            _ => own.clone(),
+        }
+    }
+}
+
+impl Restrictions {
+    /// Comes before the first statement of a text runs.
+    pub fn check_writes(self, session: &Session, text: &[Statement]) -> Result<()> {
+        // The JDBC driver never calls `BeginTransaction`, so a client that has is another.
+        if !self.may_be_jdbc
+            || session.allows_jdbc_writes()
+            || session.is_in_drivers_block()
+            || !text.iter().any(Statement::is_transactional_write)
+        {
+            return Ok(());
+        }
+        let message = "Arrow's JDBC driver may not write unless its URL opts in";
+        Err(Error::new(SqlState::READ_ONLY_TRANSACTION, message)
+            .with_detail(
+                "It ignores setAutoCommit(false) and rollback(), and runs a batch without \
+                 parameters only once. Other Java clients' prepared statements can look like its own.",
+            )
+            .with_hint(format!(
+                "Write with PostgreSQL's JDBC driver (org.postgresql:postgresql, \
+                 jdbc:postgresql://). If the program needs neither a rollback nor such a batch, \
+                 add {JDBC_WRITES}=on to its URL, or send that header."
+            )))
+    }
+}

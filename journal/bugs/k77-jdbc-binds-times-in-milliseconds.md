@@ -1,0 +1,13 @@
+# k77: Arrow's JDBC driver stored 2024-03-01 as 1970-01-20
+
+**How it showed.** With 18.3 and 19.0, `setTimestamp` of 2024-03-01 10:20:30.456 stored 1970-01-20 18:48:08.430456, and `setTime` of 12:34:56 stored 00:00:00.045296.
+
+**Cause.** The driver writes milliseconds into whatever unit the parameter was described in, and ours was microseconds.
+
+**Fix.** A client whose user agent has `grpc-java` is told milliseconds. Version 18.3 cannot be told from other Java clients, and they may still bind any type.
+
+**Milliseconds were not enough.** The driver sent the same number from a JVM on UTC and from one in Kolkata: it is the wall clock, also for a type with a time zone. So a `timestamptz` is described without one, and read in the session's zone.
+
+**Cost.** The driver drops microseconds. The server cannot know the JVM's zone, so a `timestamptz` is the instant that was meant only if the session's zone is the same, which the URL can set.
+
+**Test.** `test_k77_…` in `tests/bugs/test_arrow_java.py`.

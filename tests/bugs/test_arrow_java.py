@@ -1,0 +1,270 @@
+"""Arrow's Java clients: the JDBC driver, ADBC and `FlightSqlClient`."""
+
+import subprocess
+
+import pytest
+
+from harness import maven
+from harness.cluster import Cluster
+from harness.proxy import Proxy
+
+#: The later one names itself in its user agent, and the earlier one does not.
+each_jdbc = pytest.mark.parametrize("version", ["18.3.0", "19.0.0"])
+OPT_IN = "&pivotwell.arrow_jdbc_writes=on"
+ADBC = "org.apache.arrow.adbc:adbc-driver-flight-sql:0.20.0"
+
+PROGRAM = """
+import java.sql.*;
+import java.util.*;
+%s
+public class Program {
+    interface Step { void run() throws Exception; }
+
+    /** Prints one line: "ok", or the messages of the error. */
+    static void attempt(Step step) {
+        try {
+            step.run();
+            System.out.println("ok");
+        } catch (Exception error) {
+            String all = "";
+            for (Throwable it = error; it != null; it = it.getCause()) all += it + " ";
+            System.out.println(all.replace('\\n', ' '));
+        }
+    }
+
+    /** Waits while the test breaks the connection. */
+    static void cut() throws Exception {
+        System.out.println("cut");
+        System.in.read();
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        String host = arguments[0].split(":")[0];
+        int port = Integer.parseInt(arguments[0].split(":")[1]);
+        try {
+            %s
+        } catch (Throwable error) {
+            error.printStackTrace();
+            System.exit(1);
+        }
+        System.exit(0);
+    }
+}
+"""
+ARROW_IMPORTS = """
+import org.apache.arrow.adbc.core.*;
+import org.apache.arrow.adbc.driver.flightsql.FlightSqlDriver;
+import org.apache.arrow.flight.*;
+import org.apache.arrow.flight.sql.FlightSqlClient;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.*;
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster"), workers=2, slots=2) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def db(cluster):
+    """An autocommit connection. The table `t` has the key 1."""
+    with cluster.connect(prepare_threshold=None) as connection:
+        connection.execute("CREATE OR REPLACE TABLE t AS SELECT 1 AS a")
+        yield connection
+
+
+def keys(db) -> list[int]:
+    return [a for (a,) in db.execute("SELECT a FROM t ORDER BY a")]
+
+
+@pytest.fixture
+def java(cluster, tmp_path):
+    """Runs the body of a `main`, and returns the lines that it prints."""
+
+    def run(class_path, body: str, imports: str = "", zone: str = "UTC") -> list[str]:
+        (tmp_path / "Program.java").write_text(PROGRAM % (imports, body))
+        proxy, lines = Proxy(cluster.addresses["flight"]), []
+        options = ["--add-opens=java.base/java.nio=ALL-UNNAMED", f"-Duser.timezone={zone}"]
+        command = ["timeout", "300", "java", *options, "-cp", class_path]
+        command += [tmp_path / "Program.java", proxy.address]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        with subprocess.Popen(command, **pipes) as program:
+            for line in program.stdout:
+                if line == "cut\n":
+                    proxy.cut()
+                    print(file=program.stdin, flush=True)
+                else:
+                    lines.append(line.strip())
+        assert program.returncode == 0, lines
+        return lines
+
+    return run
+
+
+@pytest.fixture
+def jdbc(java, version):
+    """Like `java`, with `c` connected by a URL that ends in `more`."""
+
+    def run(body: str, more: str = "", zone: str = "UTC") -> list[str]:
+        url = f'"jdbc:arrow-flight-sql://" + arguments[0] + "/?useEncryption=false{more}"'
+        driver = maven.jar(f"org.apache.arrow:flight-sql-jdbc-driver:{version}")
+        return java(driver, f"Connection c = DriverManager.getConnection({url});{body}", zone=zone)
+
+    return run
+
+
+def is_refused(line: str) -> bool:
+    return all(it in line for it in ["25006", "jdbc:postgresql://", OPT_IN[1:]])
+
+
+@each_jdbc
+def test_k74_a_batch_without_parameters_is_refused(jdbc, db):
+    (line,) = jdbc("""attempt(() -> {
+        var batch = c.prepareStatement("INSERT INTO t VALUES (4)");
+        batch.addBatch();
+        batch.addBatch();
+        batch.executeBatch();
+    });""")
+    assert is_refused(line) and keys(db) == [1], line
+
+
+@each_jdbc
+@pytest.mark.parametrize("login", ["", "&user=ada&password=x"], ids=["nameless", "named"])
+def test_k78_no_write_outlives_a_rollback(jdbc, db, login):
+    *writes, read, analysis = jdbc(
+        """
+        c.setAutoCommit(false);
+        var bound = c.prepareStatement("INSERT INTO t VALUES (?)");
+        bound.setInt(1, 5);
+        attempt(() -> bound.executeUpdate());
+        attempt(() -> bound.execute());
+        attempt(() -> { bound.addBatch(); bound.addBatch(); bound.executeBatch(); });
+        attempt(() -> c.createStatement().executeUpdate("INSERT INTO t VALUES (2)"));
+        attempt(() -> c.createStatement().executeQuery("INSERT INTO t VALUES (3); SELECT 1"));
+        attempt(() -> c.prepareStatement("CREATE OR REPLACE TABLE t AS SELECT 9 AS a").execute());
+        attempt(() -> c.createStatement().execute("CREATE VIEW v AS SELECT 1"));
+        attempt(() -> c.createStatement().execute("DROP TABLE t"));
+        c.rollback();
+        var rows = c.createStatement().executeQuery("SELECT sum(a) FROM t");
+        while (rows.next()) System.out.println(rows.getInt(1));
+        attempt(() -> c.createStatement().execute("ANALYZE t"));""",
+        login,
+    )
+    assert keys(db) == [1]
+    assert [line for line in writes if not is_refused(line)] == []
+    assert (len(writes), read, analysis) == (8, "1", "ok")
+
+
+@each_jdbc
+def test_k78_a_url_that_opts_in_writes_and_has_transactions_in_sql(jdbc, db):
+    jdbc(
+        """
+        var bound = c.prepareStatement("INSERT INTO t VALUES (?)");
+        for (int a = 2; a < 4; a++) { bound.setInt(1, a); bound.addBatch(); }
+        bound.executeBatch();
+        cut();
+        for (var sql : List.of("BEGIN", "INSERT INTO t VALUES (4)", "ROLLBACK"))
+            c.createStatement().execute(sql);""",
+        "&user=ada&password=x" + OPT_IN,
+    )
+    assert keys(db) == [1, 2, 3]
+
+
+@each_jdbc
+@pytest.mark.parametrize("zone", ["UTC", "Asia/Kolkata"])
+def test_k77_a_bound_time_is_stored_and_found_as_itself(jdbc, db, zone):
+    db.execute("CREATE OR REPLACE TABLE times (ts timestamp, tz timestamptz, t time, d date)")
+    found = jdbc(
+        """
+        var at = Timestamp.valueOf("2024-03-01 10:20:30.456");
+        var insert = "INSERT INTO times VALUES (?, ?, ?, ?)";
+        var select = "SELECT count(*) FROM times WHERE ts = ? AND tz = ? AND t = ? AND d = ?";
+        for (var sql : List.of(insert, select)) {
+            var bound = c.prepareStatement(sql);
+            bound.setTimestamp(1, at);
+            bound.setTimestamp(2, at);
+            bound.setTime(3, Time.valueOf("12:34:56"));
+            bound.setDate(4, java.sql.Date.valueOf("2024-03-01"));
+            if (sql == insert) bound.executeUpdate();
+            else for (var rows = bound.executeQuery(); rows.next(); )
+                System.out.println(rows.getInt(1));
+        }""",
+        f"{OPT_IN}&timezone={zone}",
+        zone,
+    )
+    db.execute(f"SET timezone = '{zone}'")
+    stored = db.execute("SELECT ts::text, tz::timestamp::text, t::text, d::text FROM times")
+    at = "2024-03-01 10:20:30.456"
+    assert (stored.fetchall(), found) == ([(at, at, "12:34:56", "2024-03-01")], ["1"])
+
+
+@each_jdbc
+def test_k76_without_a_user_name_no_kind_of_setting_is_left_to_be_lost(jdbc, db):
+    texts = [
+        "SELECT set_config('timezone', 'Asia/Tokyo', false)",
+        "SELECT set_config('timezone', 'Asia/Tokyo', false) FROM t",
+        "SET timezone = 'Asia/Tokyo'; SELECT 1",
+        "INSERT INTO t VALUES (2); SET timezone = 'Asia/Tokyo'",
+        "BEGIN; SET timezone = 'Asia/Tokyo'; COMMIT",
+    ]
+    steps = "".join(f'attempt(() -> c.createStatement().execute("{it}"));' for it in texts)
+    show = """var rows = c.createStatement().executeQuery("SHOW timezone");
+        while (rows.next()) System.out.println(rows.getString(1));"""
+    *refusals, zone = jdbc(steps + show, OPT_IN)
+    assert ["0A000" in it and "TimeZone" in it for it in refusals] == [True] * len(texts)
+    assert (zone, keys(db)) == ("UTC", [1])
+
+
+def test_k78_adbc_for_java_writes_without_opting_in(java, db):
+    lines = java(
+        maven.class_path(ADBC),
+        """
+        var allocator = new RootAllocator();
+        var options = new HashMap<String, Object>();
+        AdbcDriver.PARAM_URI.set(options, "grpc+tcp://" + arguments[0]);
+        var c = new FlightSqlDriver(allocator).open(options).connect();
+        var plain = c.createStatement();
+        plain.setSqlQuery("INSERT INTO t VALUES (2)");
+        plain.executeUpdate();
+
+        var a = new IntVector("a", allocator);
+        a.setSafe(0, 3);
+        a.setSafe(1, 4);
+        a.setValueCount(2);
+        var bound = c.createStatement();
+        bound.setSqlQuery("INSERT INTO t VALUES (?)");
+        bound.prepare();
+        bound.bind(VectorSchemaRoot.of(a));
+        bound.executeUpdate();
+        attempt(() -> c.setAutoCommit(false));""",
+        ARROW_IMPORTS,
+    )
+    assert keys(db) == [1, 2, 3, 4]
+    assert "not supported" in lines[0], "a rollback could be dropped in silence, as by JDBC"
+
+
+@pytest.mark.parametrize("login", ["", "repeated"], ids=["no pass", "the login's pass"])
+def test_k79_a_java_client_that_sends_transactions_has_them_whole(java, db, login):
+    given = 'flight.authenticateBasicToken("ada", "x").get()' if login else ""
+    lines = java(
+        maven.class_path(ADBC),
+        f"""
+        var at = Location.forGrpcInsecure(host, port);
+        var flight = FlightClient.builder(new RootAllocator(), at).build();
+        var c = new FlightSqlClient(flight);
+        CallOption[] o = {{{given}}};
+        for (int a = 2; a < 4; a++) {{
+            var open = c.beginTransaction(o);
+            c.prepare("INSERT INTO t VALUES (" + a + ")", open, o).executeUpdate(o);
+            if (a == 2) c.commit(open, o); else c.rollback(open, o);
+        }}
+        var open = c.beginTransaction(o);
+        var prepared = c.prepare("INSERT INTO t VALUES (4)", open, o);
+        cut();
+        attempt(() -> prepared.executeUpdate(o));
+        c.rollback(open, o);""",
+        ARROW_IMPORTS,
+    )
+    assert keys(db) == [1, 2], lines
