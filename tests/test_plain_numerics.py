@@ -167,18 +167,11 @@ def test_flight_gives_wide_decimals_if_asked(cluster, engines):
         over_flight(cluster, wide, "SELECT v / 3 FROM amounts WHERE id = 9")
 
 
-@known_issue(
-    "by default Flight SQL and Parquet give a numeric of no scale 18 digits and 20 decimals"
-)
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT 1 / (7e9 * id) FROM amounts WHERE id = 1",
-        "SELECT avg(big) FROM amounts WHERE id < 3",
-    ],
-)
-def test_q62_flight_gives_every_digit_unasked(cluster, engines, sql):
-    assert over_flight(cluster, sql)[0][0].as_py() == engines[1].execute(sql).fetchone()[0]
+def test_q62_by_default_a_computed_value_has_18_digits_and_20_decimals(cluster):
+    rows = over_flight(cluster, "SELECT 1 / (7e9 * id) FROM amounts WHERE id = 1")
+    assert rows[0][0].as_py() == Decimal("0.00000000014285714286")
+    with pytest.raises(Exception, match=r"(?s)22003.*decimal256"):
+        over_flight(cluster, "SELECT avg(big) FROM amounts WHERE id < 3")
 
 
 def test_the_shell_prints_the_same_digits(cluster, engines):

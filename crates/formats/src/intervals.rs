@@ -22,7 +22,7 @@ use pivotwell_protocol::{Error, Failure};
 use crate::scan::infinity::refuse_to_export;
 use pivotwell_runtime::batch::{batch_of, cast_strictly, change_deeply, is_json};
 use pivotwell_runtime::failure::raise;
-use pivotwell_runtime::numerics::{USUAL_DECIMAL, as_decimals, is_plain_numeric};
+use pivotwell_runtime::numerics::{Rounding, USUAL_DECIMAL, as_decimals, is_plain_numeric};
 
 pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 const STORED: DataType = DataType::FixedSizeBinary(16);
@@ -39,17 +39,20 @@ impl Form {
     }
 
     pub fn batch(self, batch: &RecordBatch) -> Result<RecordBatch> {
-        let columns = batch.columns().iter().map(|column| match self {
+        let columns = batch.columns().iter().zip(batch.schema_ref().fields());
+        let columns = columns.map(|(column, field)| match self {
             Self::Stored => stored(column),
-            Self::Portable => change_deeply(column, &portable),
+            Self::Portable => change_deeply(column, &|it| portable(it, Rounding::of(field))),
         });
         let (columns, schema) = (columns.collect::<Result<Vec<_>>>()?, batch.schema_ref());
         if columns.iter().zip(batch.columns()).all(|(new, old)| Arc::ptr_eq(new, old)) {
             return Ok(batch.clone());
         }
         let fields = schema.fields().iter().zip(&columns);
-        let fields =
-            fields.map(|(field, it)| Field::clone(field).with_data_type(it.data_type().clone()));
+        // The mark for rounding has been obeyed, and does not belong in the file.
+        let fields = fields.map(|(field, it)| {
+            Rounding::Refused.mark(Field::clone(field)).with_data_type(it.data_type().clone())
+        });
         let schema =
             Schema::new_with_metadata(fields.collect::<Vec<_>>(), schema.metadata().clone());
         Ok(batch_of(schema.into(), columns, batch.num_rows())?)
@@ -65,7 +68,7 @@ fn stored(column: &ArrayRef) -> Result<ArrayRef> {
 }
 
 /// The library writes a type that the format lacks as plain integers, which only Arrow can tell.
-fn portable(values: ArrayRef) -> Result<ArrayRef> {
+fn portable(values: ArrayRef, rounding: Rounding) -> Result<ArrayRef> {
     use DataType::*;
     use TimeUnit::{Millisecond, Second};
     refuse_to_export(&values).map_err(|error| raise(Failure::Query(error)))?;
@@ -79,7 +82,7 @@ fn portable(values: ArrayRef) -> Result<ArrayRef> {
         Date64 => Date32,
         own if is_json(own) => Utf8View,
         own if is_plain_numeric(own) => {
-            return as_decimals(&values, &USUAL_DECIMAL)
+            return as_decimals(&values, &USUAL_DECIMAL, rounding)
                 .map_err(|error| raise(Failure::Query(error)));
         }
         _ => return Ok(values),

@@ -19,6 +19,7 @@ use pivotwell_protocol::{
     Error, File, FolderTarget, Result, Rows, SqlState, Target, Totals, WrittenFile,
 };
 use pivotwell_runtime::batch::is_json;
+use pivotwell_runtime::numerics::Rounding;
 use pivotwell_sql::lower::Lowered;
 use pivotwell_sql::tables::{Outlet, Staging, print};
 use tokio_util::sync::CancellationToken;
@@ -92,7 +93,7 @@ impl Session {
         let fields = schema.fields().iter();
         let fields = fields.map(|it| match it.data_type() {
             own if is_json(own) => Field::new(it.name(), DataType::Utf8View, true),
-            own => Field::new(it.name(), own.clone(), true),
+            own => Rounding::of(it).mark(Field::new(it.name(), own.clone(), true)),
         });
         let schema = Arc::new(Schema::new(fields.collect_vec()));
         let reservation = MemoryConsumer::new("COPY").register(&self.engine.export_memory);

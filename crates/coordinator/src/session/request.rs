@@ -2,6 +2,7 @@
 //! [sandbox](crate::sandbox).
 
 mod once;
+mod rounding;
 mod write;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use pivotwell_dialect::barrier::{conceal, conceal_for, outline};
 use pivotwell_dialect::{self as dialect, BaseType, SealedViews, SqlType, UsedViews, to_error};
 use pivotwell_executor::compile::run_locally;
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_runtime::numerics::Rounding;
 use pivotwell_sql::lower::{Lowered, lower};
 
 use super::host::Host;
@@ -67,6 +69,8 @@ struct Planned {
     plan: LogicalPlan,
     /// As the client sees it. Names may repeat.
     schema: SchemaRef,
+    /// One for each column.
+    roundings: Vec<Rounding>,
 }
 
 impl Request {
@@ -129,7 +133,8 @@ impl Request {
 
     /// Sends its rows to the coordinator, as fast as that takes them.
     pub async fn run(mut self) -> Result<()> {
-        let Planned { state, plan, schema } = self.pin_and_plan().await?;
+        let Planned { state, plan, schema, roundings } = self.pin_and_plan().await?;
+        let schema = rounding::marked(&schema, &roundings);
         let failure = |error| conceal_for(&plan, to_error(error));
         let may_set = state.scalar_functions().contains_key(SET_CONFIG);
         let _large = dialect::size::LargeBatches::allow();
@@ -176,8 +181,11 @@ impl Request {
     }
 
     async fn lower_once(&mut self) -> Result<(Lowered, SchemaRef)> {
-        let Planned { state, plan, schema } = self.pin_and_plan().await?;
-        Ok((lower(&plan, &state).await?, schema))
+        let Planned { state, plan, schema, roundings } = self.pin_and_plan().await?;
+        let mut lowered = lower(&plan, &state).await?;
+        // An export, and a coordinator that takes the query over, know only this schema.
+        lowered.schema = rounding::marked(&lowered.schema, &roundings);
+        Ok((lowered, rounding::marked(&schema, &roundings)))
     }
 
     /// Plans again while the tables' files turn out to have added columns. They are found when
@@ -320,6 +328,7 @@ impl Request {
         dialect::set_time_zone(&mut state, self.viewer.variables.time_zone());
         dialect::set_start_times(&mut state, self.viewer.times);
         let (names, written) = (dialect::column_names(&plan), plan.schema().clone());
+        let roundings = rounding::roundings(&plan);
         let plan = dialect::in_time_zone(
             &state,
             dialect::optimize_for_client(&state, plan, self.viewer.shows_zeros)?,
@@ -335,6 +344,6 @@ impl Request {
                 _ => field,
             });
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
-        Ok(Planned { state, plan, schema })
+        Ok(Planned { state, plan, schema, roundings })
     }
 }

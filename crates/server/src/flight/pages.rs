@@ -19,7 +19,7 @@ use pivotwell_exchange::retyped;
 use pivotwell_formats::scan::infinity::refuse_to_export;
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_runtime::batch::{batch_of, cast_strictly, change_deeply, is_json};
-use pivotwell_runtime::numerics::{as_decimals, is_plain_numeric};
+use pivotwell_runtime::numerics::{Rounding, as_decimals, is_plain_numeric};
 
 use pivotwell_coordinator::blocking::blocking;
 use pivotwell_coordinator::memory::{Held, Meter};
@@ -86,14 +86,15 @@ pub async fn paginate(
     batches: Vec<OfSlice>,
     schema: SchemaRef,
     numeric: ArrowNumeric,
+    roundings: Arc<[Rounding]>,
     meter: Meter,
 ) -> Result<Vec<Page>> {
     let bytes: usize = batches.iter().map(|(_, batch)| batch.get_array_memory_size()).sum();
     let encode = move || {
         let mut pages = Vec::new();
-        let batches = batches
-            .iter()
-            .map(|(slice, batch)| Ok((*slice, unwrapped(batch, &numeric.data_type())?)));
+        let batches = batches.iter().map(|(slice, batch)| {
+            Ok((*slice, unwrapped(batch, &numeric.data_type(), &roundings)?))
+        });
         for batch in
             gather(&batches.collect::<Result<Vec<_>>>()?, &schema).map_err(Error::internal)?
         {
@@ -114,14 +115,16 @@ pub async fn paginate(
 }
 
 /// With each plain `numeric` as this type, and JSON as its text.
-fn unwrapped(batch: &RecordBatch, to: &DataType) -> Result<RecordBatch> {
-    let change = |part: ArrayRef| match part.data_type() {
-        own if is_plain_numeric(own) && to.is_decimal() => as_decimals(&part, to).map_err(raise),
+fn unwrapped(batch: &RecordBatch, to: &DataType, roundings: &[Rounding]) -> Result<RecordBatch> {
+    let change = |part: ArrayRef, rounding| match part.data_type() {
+        own if is_plain_numeric(own) && to.is_decimal() => {
+            as_decimals(&part, to, rounding).map_err(raise)
+        }
         own if is_json(own) => Ok(cast_strictly(&part, &DataType::Utf8)?),
         _ => Ok(part),
     };
-    let columns = batch.columns().iter().map(|column| {
-        let values = change_deeply(column, &change).map_err(to_error)?;
+    let columns = batch.columns().iter().zip(roundings).map(|(column, &rounding)| {
+        let values = change_deeply(column, &|part| change(part, rounding)).map_err(to_error)?;
         Ok((Field::new("", values.data_type().clone(), true), values))
     });
     let (fields, columns): (Vec<_>, _) = columns.collect::<Result<_>>()?;
@@ -233,6 +236,7 @@ mod tests {
             batches.into(),
             client_schema(&batch.schema(), ArrowNumeric::default()),
             ArrowNumeric::default(),
+            [Rounding::Refused].into(),
             Meter::default(),
         )
         .await
@@ -248,10 +252,15 @@ mod tests {
             ListArray::new(element, OffsetBuffer::from_lengths([2; 5000]), Arc::new(texts), None);
         let batch = RecordBatch::try_from_iter([("a", Arc::new(lists) as ArrayRef)]).unwrap();
         let schema = client_schema(&batch.schema(), ArrowNumeric::default());
-        let pages =
-            paginate(vec![(None, batch)], schema, ArrowNumeric::default(), Meter::default())
-                .await
-                .unwrap();
+        let pages = paginate(
+            vec![(None, batch)],
+            schema,
+            ArrowNumeric::default(),
+            [Rounding::Refused].into(),
+            Meter::default(),
+        )
+        .await
+        .unwrap();
         assert_eq!(pages.iter().map(|page| page.rows).collect::<Vec<_>>(), [1250; 4]);
         assert!(pages.iter().all(|page| page.message.data_body.len() < MAX_PAGE_BYTES));
     }

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use pivotwell_dialect::holds_plain_numeric;
 use pivotwell_protocol::{Bookmark, Error, Identity, Owner, Result, SqlState};
 use pivotwell_runtime::batch::is_json;
+use pivotwell_runtime::numerics::Rounding;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -199,6 +200,8 @@ impl Delivery {
         let (schema, interrupt) = (self.schema.clone(), self.interrupt.clone());
         let (begun, receipts) = (self.begun.clone(), self.receipts.clone());
         let (rows, claimed) = (*self.confirmed.borrow(), self.claimed.clone());
+        let roundings: Arc<[_]> =
+            answer.schema().fields().iter().map(|it| Rounding::of(it)).collect();
         async move {
             let moving = async {
                 let slice_after = |rows| receipts.as_ref().and_then(|it| it.page_end(rows));
@@ -209,8 +212,9 @@ impl Delivery {
                     }))
                 });
                 let groups = batches.boxed().try_ready_chunks(BATCHES_A_TASK).map_err(|it| it.1);
-                let encoding =
-                    groups.map_ok(|group| paginate(group, schema.clone(), numeric, meter.clone()));
+                let encoding = groups.map_ok(|group| {
+                    paginate(group, schema.clone(), numeric, roundings.clone(), meter.clone())
+                });
                 let mut encoded = pin!(encoding.try_buffered(TASKS_AT_ONCE));
                 while let Some(group) = encoded.try_next().await? {
                     begun.cancel();

@@ -89,7 +89,7 @@ impl Request {
         let (Source::Query(query) | Source::Listed { columns: query, .. }) = &source;
         let pinned = self.pin_query(query.clone()).await?;
         let (state, written) = self.bind(pinned).await?;
-        let Planned { state, plan, schema } = self.optimize(state, written.clone())?;
+        let Planned { state, plan, schema, .. } = self.optimize(state, written.clone())?;
         let replaced = replace.then(|| self.host.tables.stored_table(name).ok()).flatten();
         let (definition, layout) = creation.define(&written, &schema, replaced.map(|it| it.1))?;
         let rows = match source {
