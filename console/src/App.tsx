@@ -1,5 +1,6 @@
 import { useMutation } from "@tanstack/react-query";
 import { Link, Route, Switch, useLocation } from "wouter";
+import { announceLogout } from "./api/account";
 import { post, problemOf, Refusal } from "./api/client";
 import { useOverview } from "./api/hooks";
 import type { Overview } from "./api/types";
@@ -40,10 +41,7 @@ function TopBar({ overview, reachable }: { overview: Overview; reachable: boolea
   const here = location.startsWith("/queries") ? "/" : location;
   const logOut = useMutation({
     mutationFn: () => post("logout"),
-    onSuccess: () => {
-      sessionStorage.clear();
-      window.location.assign("/");
-    },
+    onSuccess: announceLogout,
   });
   const { workers_active: active, workers_silent: silent } = overview;
   const health = !reachable || active === 0 ? "bad" : silent > 0 ? "warn" : "good";

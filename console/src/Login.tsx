@@ -1,4 +1,5 @@
 import { useMutation } from "@tanstack/react-query";
+import { announceLogin } from "./api/account";
 import { post, problemOf } from "./api/client";
 import { cache } from "./api/hooks";
 import { ProblemNote } from "./parts/Notes";
@@ -7,7 +8,10 @@ export function Login() {
   const logIn = useMutation({
     mutationFn: (form: FormData) => post("login", Object.fromEntries(form)),
     // Whatever the last user was shown is forgotten.
-    onSuccess: () => cache.resetQueries(),
+    onSuccess: () => {
+      announceLogin();
+      return cache.resetQueries();
+    },
   });
   return (
     <form

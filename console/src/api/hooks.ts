@@ -1,6 +1,7 @@
 // What the pages read, and how often. Nothing is asked for while the tab is hidden.
 
 import { keepPreviousData, QueryClient, useMutation, useQuery } from "@tanstack/react-query";
+import { admit } from "./account";
 import { get, post, select } from "./client";
 import type { Overview, Query, QueryDetail } from "./types";
 
@@ -16,7 +17,7 @@ export const isActive = (query: Query) => query.state === "queued" || query.stat
 export const useOverview = () =>
   useQuery({
     queryKey: ["overview"],
-    queryFn: () => get<Overview>("overview"),
+    queryFn: () => get<Overview>("overview").then(admit),
     refetchInterval: (read) => (read.state.data ? 2000 : false),
     refetchOnWindowFocus: false,
   });

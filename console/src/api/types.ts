@@ -2,6 +2,8 @@
 // A profile is described in crates/protocol/src/profile.rs.
 
 export interface Overview {
+  /** Differs between any two users, even of the same name. */
+  account: string;
   user: string;
   admin: boolean;
   /** No user has been created, so there is nobody to log in as. */

@@ -47,7 +47,9 @@ export function EditorPage() {
             <button
               type="button"
               className="primary"
-              onClick={runChosen}
+              // A short script has ended before the second click of a double click.
+              onClick={(click) => click.detail <= 1 && runChosen()}
+              onKeyDown={(key) => key.repeat && key.key === "Enter" && key.preventDefault()}
               disabled={script?.running}
             >
               Run <kbd>{SHORTCUT}</kbd>

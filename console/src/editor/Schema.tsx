@@ -4,7 +4,8 @@ import { useSelect } from "../api/hooks";
 import { Search } from "../parts/Controls";
 
 const COLUMNS = `
-  SELECT table_schema AS schema, table_name AS "table", column_name AS name, data_type AS type
+  SELECT table_schema AS schema, table_name AS "table", column_name AS name, data_type AS type,
+    quote_ident(table_name) AS table_sql, quote_ident(column_name) AS name_sql
   FROM information_schema.columns
   WHERE table_schema NOT IN ('pg_catalog', 'information_schema')
   ORDER BY table_schema, table_name, ordinal_position`;
@@ -14,6 +15,9 @@ interface ColumnRow {
   table: string;
   name: string;
   type: string;
+  /** The names as they are written in SQL. Only the server knows which words need quotes. */
+  table_sql: string;
+  name_sql: string;
 }
 
 /** The columns of each table, by its name with its schema's. */
@@ -24,11 +28,21 @@ export function useSchema(): Tables {
   return useMemo(() => Map.groupBy(data ?? [], (it) => `${it.schema}.${it.table}`), [data]);
 }
 
-export const namespaceOf = (tables: Tables): SQLNamespace =>
-  Object.fromEntries([...tables].map(([name, columns]) => [name, columns.map((it) => it.name)]));
-
-export const quoted = (name: string) =>
-  /^[a-z_][a-z0-9_]*$/.test(name) ? name : `"${name.replaceAll('"', '""')}"`;
+export function namespaceOf(tables: Tables): SQLNamespace {
+  const entries = [...tables.values()].flatMap((columns) => {
+    const children = columns.map((it) => ({
+      label: it.name,
+      apply: it.name_sql,
+      type: "property",
+    }));
+    return columns.slice(0, 1).map(({ schema, table, table_sql }) => {
+      const self = { label: table, apply: table_sql, type: "type" };
+      // CodeMirror splits a key at each dot that is not escaped.
+      return [`${schema}.${table.replaceAll(".", "\\.")}`, { self, children }];
+    });
+  });
+  return Object.fromEntries(entries);
+}
 
 export function SchemaTree(props: { tables: Tables; onChoose: (name: string) => void }) {
   const [search, setSearch] = useState("");
@@ -43,11 +57,7 @@ export function SchemaTree(props: { tables: Tables; onChoose: (name: string) => 
         <details key={name} open={search !== "" && shown.length <= 5}>
           <summary className="line">{name.replace(/^public\./, "")}</summary>
           {columns.map((column) => (
-            <button
-              key={column.name}
-              type="button"
-              onClick={() => props.onChoose(quoted(column.name))}
-            >
+            <button key={column.name} type="button" onClick={() => props.onChoose(column.name_sql)}>
               <span>{column.name}</span>
               <span className="muted line">{column.type}</span>
             </button>

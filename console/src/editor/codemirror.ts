@@ -4,7 +4,7 @@ import { PostgreSQL, type SQLNamespace, sql } from "@codemirror/lang-sql";
 import { HighlightStyle, syntaxHighlighting } from "@codemirror/language";
 import { setDiagnostics } from "@codemirror/lint";
 import { Compartment, Prec } from "@codemirror/state";
-import { EditorView, keymap } from "@codemirror/view";
+import { EditorView } from "@codemirror/view";
 import { tags } from "@lezer/highlight";
 import { basicSetup } from "codemirror";
 import { loadDraft, saveDraft } from "./draft";
@@ -36,19 +36,20 @@ const theme = EditorView.theme({
 
 export function createEditor(host: HTMLElement, run: () => void): EditorView {
   const parent = host.shadowRoot ?? host.attachShadow({ mode: "open" });
-  const runKey = {
-    key: "Mod-Enter",
-    run: () => {
-      run();
+  const runKey = EditorView.domEventHandlers({
+    keydown: (key) => {
+      if (key.key !== "Enter" || !(key.ctrlKey || key.metaKey)) return false;
+      // Keys that are held down must not run a write again.
+      if (!key.repeat) run();
       return true;
     },
-  };
+  });
   return new EditorView({
     parent,
     root: parent,
     doc: loadDraft(),
     extensions: [
-      Prec.highest(keymap.of([runKey])),
+      Prec.highest(runKey),
       basicSetup,
       theme,
       syntaxHighlighting(colours),

@@ -1,8 +1,17 @@
-// The editor's text, kept for as long as the tab is open and its user logged in.
+// The editor's text. It is kept in the tab, with the login that wrote it, and shown to no other.
 
 const KEY = "draft";
+const AUTHOR = "draft's author";
 const FIRST = "SELECT name, row_count, analyzed_at\nFROM system.tables\nORDER BY row_count DESC;\n";
 
 export const loadDraft = () => sessionStorage.getItem(KEY) ?? FIRST;
 
 export const saveDraft = (sql: string) => sessionStorage.setItem(KEY, sql);
+
+export const forgetDraft = () => sessionStorage.removeItem(KEY);
+
+/** Deletes the draft, unless it is that of `account`. */
+export function claimDraft(account: string) {
+  if (sessionStorage.getItem(AUTHOR) !== account) forgetDraft();
+  sessionStorage.setItem(AUTHOR, account);
+}

@@ -27,7 +27,7 @@ const STARTED: Script = {
   truncated: false,
 };
 
-/** Runs one script at a time. Leaving the page cancels it. */
+/** Runs one script at a time: `run` does nothing until the last has ended. Leaving the page cancels it. */
 export function useScript() {
   const [script, setScript] = useState<Script>();
   const current = useRef<AbortController>(undefined);
@@ -35,13 +35,13 @@ export function useScript() {
   useEffect(() => () => current.current?.abort(), []);
 
   async function run(sql: string): Promise<Problem | undefined> {
-    cancel();
+    if (current.current) return;
     const [control, began] = [new AbortController(), performance.now()];
     current.current = control;
     let state = STARTED;
     const update = (change: Partial<Script>) => {
       state = { ...state, ...change, seconds: (performance.now() - began) / 1000 };
-      if (current.current === control) setScript(state);
+      setScript(state);
     };
     update({});
     try {
@@ -54,6 +54,7 @@ export function useScript() {
     } catch (error) {
       update({ problem: control.signal.aborted ? { message: "Cancelled." } : problemOf(error) });
     }
+    current.current = undefined;
     update({ running: false });
     cache.invalidateQueries();
     return state.problem;

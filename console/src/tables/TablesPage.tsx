@@ -5,14 +5,14 @@ import { useState } from "react";
 import { Link } from "wouter";
 import { problemOf, select } from "../api/client";
 import { cache, useOverview, useSelect } from "../api/hooks";
-import { quoted } from "../editor/Schema";
 import { count, exact, moment } from "../format";
 import { Meter, Search } from "../parts/Controls";
 import { isNoteworthy, Misestimate } from "../parts/Misestimate";
 import { Empty, ProblemNote } from "../parts/Notes";
 
 const STATISTICS = `
-  SELECT name, catalog_rows, counted_rows, error_factor, query_id, auto_analyze,
+  SELECT name, quote_ident(name) AS name_sql,
+    catalog_rows, counted_rows, error_factor, query_id, auto_analyze,
     date_part('epoch', counted_at) AS counted_at, date_part('epoch', analyzed_at) AS analyzed_at
   FROM system.table_statistics ORDER BY error_factor DESC NULLS LAST, name`;
 
@@ -22,6 +22,7 @@ const DIGITS = 6;
 
 interface Statistics {
   name: string;
+  name_sql: string;
   catalog_rows: number;
   counted_rows: number | null;
   error_factor: number | null;
@@ -107,14 +108,14 @@ function TableRow({ table }: { table: Statistics }) {
         {table.analyzed_at === null ? "never" : moment(table.analyzed_at * 1000)}
         {table.auto_analyze === "t" && ", heals itself"}
       </td>
-      <td className="number">{admin && <AnalyzeButton name={table.name} />}</td>
+      <td className="number">{admin && <AnalyzeButton table={table} />}</td>
     </tr>
   );
 }
 
-function AnalyzeButton({ name }: { name: string }) {
+function AnalyzeButton({ table }: { table: Statistics }) {
   const analyze = useMutation({
-    mutationFn: () => select(`ANALYZE ${quoted(name)}`),
+    mutationFn: () => select(`ANALYZE public.${table.name_sql}`),
     onSuccess: () => cache.invalidateQueries(),
   });
   return (

@@ -84,15 +84,17 @@ fn standard(statement: &ast::Statement) -> Result<()> {
             (table.is_some(), "ON in DROP"),
         ]),
         S::Analyze(Analyze {
-            table_name: _,
+            table_name,
             partitions,
             for_columns: _,
             columns: _,
             cache_metadata,
             noscan,
             compute_statistics: _,
-            has_table_keyword: _,
+            has_table_keyword,
         }) => refuse([
+            // It would analyze every table, and not the one that is named `table`.
+            (*has_table_keyword && table_name.is_none(), "ANALYZE TABLE without a name"),
             (partitions.is_some(), "ANALYZE of a partition"),
             (*cache_metadata, "CACHE METADATA"),
             (*noscan, "NOSCAN"),

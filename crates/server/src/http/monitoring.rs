@@ -71,6 +71,7 @@ pub async fn overview(State(site): State<Site>, Visitor(identity): Visitor) -> R
     });
     let [active, silent] = counting.await?;
     Ok(Json(json!({
+        "account": identity.account.map(|it| it.to_string()).unwrap_or_default(),
         "user": identity.name,
         "admin": identity.admin,
         "open": identity.account.is_none(),
