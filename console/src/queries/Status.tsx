@@ -6,8 +6,13 @@ import type { Query } from "../api/types";
 import { exact } from "../format";
 import { Meter } from "../parts/Controls";
 
+/** The SQLSTATE of a write that ran to its end, and that its transaction did not commit. */
+const ROLLED_BACK = "40000";
+
 export const State = ({ query }: { query: Query }) => (
-  <span className={`state ${query.state}`}>{query.state}</span>
+  <span className={`state ${query.state}`}>
+    {query.sqlstate === ROLLED_BACK ? "rolled back" : query.state}
+  </span>
 );
 
 export function Slices({ query: { progress, state } }: { query: Query }) {

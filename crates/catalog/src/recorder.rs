@@ -32,6 +32,8 @@ pub enum QueryChange {
     Save(Save),
     /// Its export is in place. So it has finished, also if it was given up while it published.
     Published,
+    /// It is a write that has finished, in a transaction that will not commit it. So it has failed.
+    RolledBack,
     /// Finished, or with an error failed, or cancelled if that is [`SqlState::QUERY_CANCELED`].
     End {
         totals: Totals,
@@ -141,13 +143,13 @@ impl Writer {
         };
         let statements = || {
             let denials = (DENY.to_owned(), self.denials.lock().iter().map(denial).collect());
-            statements(batch).into_iter().chain([denials]).collect()
+            statements(batch).into_iter().chain([denials, rollbacks(batch)]).collect()
         };
         // No work is done under a plan version that a loss of power could take out of the log,
         // and no client hears of an end that it could take out of the history.
         let is_acted_on = |it: &Pending| match &it.change {
             QueryChange::Save(save) => !save.pivots.is_empty(),
-            QueryChange::Published | QueryChange::End { .. } => true,
+            QueryChange::Published | QueryChange::RolledBack | QueryChange::End { .. } => true,
             QueryChange::Begin { .. } | QueryChange::Queued(_) => false,
         };
         let durability =
@@ -166,6 +168,7 @@ fn first_after_its_end(batch: &[Pending]) -> Option<usize> {
     let mut ended = HashSet::new();
     batch.iter().position(|pending| match pending.change {
         QueryChange::End { .. } => !ended.insert(pending.term),
+        QueryChange::RolledBack => false,
         _ => ended.contains(&pending.term),
     })
 }
@@ -255,17 +258,26 @@ fn statements(batch: &[Pending]) -> [Runs; 9] {
             QueryChange::Published => published.push(values![term.query, term.epoch].into()),
             QueryChange::End { .. } => ended.push(values![term.query].into()),
             QueryChange::Begin { owner, .. } => *owners = vec![values![owner].into()],
-            QueryChange::Queued(_) => {}
+            QueryChange::Queued(_) | QueryChange::RolledBack => {}
         }
     }
     statements
+}
+
+/// They come after the ends, which they correct.
+fn rollbacks(batch: &[Pending]) -> Runs {
+    let (message, state) = ("the write was rolled back", SqlState::TRANSACTION_ROLLBACK);
+    let undone = batch.iter().filter(|it| matches!(it.change, QueryChange::RolledBack));
+    let rows =
+        undone.map(|it| values![it.term.query, it.term.epoch, message, state.as_str()].into());
+    (DENY.to_owned(), rows.collect())
 }
 
 /// The places of the changes whose updates found no row.
 fn fenced(batch: &[Pending], changed: &[Vec<u64>]) -> HashSet<usize> {
     let [mut updates, mut ends] = UPDATES.map(|place| changed.get(place).into_iter().flatten());
     let refused = |(_, pending): &(usize, &Pending)| match pending.change {
-        QueryChange::Begin { .. } | QueryChange::Published => false,
+        QueryChange::Begin { .. } | QueryChange::Published | QueryChange::RolledBack => false,
         QueryChange::End { .. } => ends.next() != Some(&1),
         QueryChange::Queued(_) | QueryChange::Save(_) => updates.next() != Some(&1),
     };
@@ -298,7 +310,9 @@ fn begin(pending: &Pending) -> Option<[Value; 8]> {
 
 fn update(Pending { term, change, at, .. }: &Pending) -> Option<[Value; 20]> {
     let (state, ended_at, error, totals) = match change {
-        QueryChange::Begin { .. } | QueryChange::Published => return None,
+        QueryChange::Begin { .. } | QueryChange::Published | QueryChange::RolledBack => {
+            return None;
+        }
         QueryChange::Queued(true) => (Some(QueryState::Queued), None, None, None),
         QueryChange::Queued(false) => (Some(QueryState::Running), None, None, None),
         QueryChange::Save(save) => (None, None, None, Some(&save.totals)),

@@ -226,7 +226,7 @@ impl Driver {
     /// As far as they can be had without waiting for a scheduler that is busy.
     fn last_totals(&self, owned: &Owned) -> Totals {
         let totals = self.scheduler.try_lock_for(TICK).and_then(|it| it.totals(owned.term.query));
-        totals.or(owned.final_totals.get().copied()).unwrap_or_default()
+        owned.reported(totals.or(owned.final_totals.get().copied()).unwrap_or_default())
     }
 
     pub fn set_user_limits(&self, for_all: UserLimits, by_user: BTreeMap<String, UserLimits>) {
@@ -295,7 +295,8 @@ impl Driver {
     }
 
     pub fn totals(&self, query: QueryId) -> Option<Totals> {
-        self.scheduler.lock().totals(query)
+        let totals = self.scheduler.lock().totals(query)?;
+        Some(self.terms.get(query).map_or(totals, |owned| owned.reported(totals)))
     }
 
     pub fn wait(&self, query: QueryId) -> Option<Wait> {

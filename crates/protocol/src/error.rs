@@ -138,6 +138,7 @@ impl SqlState {
     pub const INVALID_CURSOR_NAME: Self = Self(*b"34000");
     pub const INVALID_SAVEPOINT: Self = Self(*b"3B001");
     pub const INVALID_CATALOG_NAME: Self = Self(*b"3D000");
+    pub const TRANSACTION_ROLLBACK: Self = Self(*b"40000");
     pub const SERIALIZATION_FAILURE: Self = Self(*b"40001");
     pub const SYNTAX_OR_ACCESS_RULE: Self = Self(*b"42000");
     pub const INSUFFICIENT_PRIVILEGE: Self = Self(*b"42501");

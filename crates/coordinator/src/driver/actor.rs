@@ -270,6 +270,7 @@ impl Actor {
             self.driver.pivots.get_or_create(&[("kind", kind.to_string())]).inc();
         }
         client.saving.0 += 1;
+        let save = Save { totals: client.owned.reported(save.totals), ..save };
         let (driver, term) = (self.driver.clone(), client.owned.term);
         self.driver.catalog.record(term, QueryChange::Save(save), move |outcome| {
             let stopped = |error| Event::Stopped { query, error };

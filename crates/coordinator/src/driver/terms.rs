@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use pivotwell_protocol::{Bytes, Error, QueryId, Result, Term, Totals};
+use pivotwell_protocol::{Bytes, Error, QueryId, Result, Rows, Term, Totals};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -23,6 +23,8 @@ pub struct Owned {
     pub program_bytes: OnceLock<Bytes>,
     /// Set once the scheduler is done with it, which may be long before its client is.
     pub final_totals: OnceLock<Totals>,
+    /// Of a write or an export: the rows in its files so far. Its scheduler counts only the files.
+    pub rows_written: Mutex<Option<Rows>>,
     /// It can be taken over.
     pub recoverable: bool,
     /// Why it was stopped from outside its session. Its reader gets no more rows.
@@ -32,6 +34,11 @@ pub struct Owned {
 }
 
 impl Owned {
+    /// The scheduler's `totals` as the history shows them, where a write has the rows that it wrote.
+    pub fn reported(&self, totals: Totals) -> Totals {
+        Totals { rows_streamed: self.rows_written.lock().unwrap_or(totals.rows_streamed), ..totals }
+    }
+
     pub async fn until_cancelled<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         self.cancelled.run_until_cancelled(work).await.ok_or_else(Error::cancelled)?
     }
@@ -70,6 +77,7 @@ impl Terms {
             spooled,
             program_bytes,
             final_totals,
+            rows_written: Mutex::default(),
             recoverable,
             stopped,
             cancelled,

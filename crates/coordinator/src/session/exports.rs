@@ -124,7 +124,6 @@ impl Exporter {
             Ok(()) if self.export.is_one_file() => self.one_file(rows, &outlet, &mut totals).await,
             Ok(()) => self.folder(rows, outlet, &mut totals).await,
         };
-        let totals = Totals { rows_streamed: Rows(0), ..totals };
         match &outcome {
             Ok(_) => self.writer.record.end_published(totals).await,
             Err(error) => drop(self.writer.record.end(totals, Some(error)).await),
@@ -144,8 +143,11 @@ impl Exporter {
         let (mut file, footer) = (self.begin(draft)?, self.reservation.new_empty());
         let mut running = self.writer.submit(rows).await?;
         let writing = self.writer.interrupt.guard(async {
+            let mut rows = Rows(0);
             while let Some(batch) = running.try_next().await? {
                 file.append(&batch, &self.reservation).map_err(to_error)?;
+                rows += Rows(batch.num_rows() as u64);
+                self.writer.note_rows_written(rows);
                 footer.try_resize(file.footer_bytes()).map_err(|_| footer_too_large())?;
                 tokio::task::yield_now().await;
             }

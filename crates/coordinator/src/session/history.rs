@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pivotwell_catalog::QueryChange;
-use pivotwell_protocol::{Error, Owner, QueryId, Result, SqlState, Term, Totals};
+use pivotwell_protocol::{Error, Owner, QueryId, Result, Rows, SqlState, Term, Totals};
 use tokio::sync::oneshot;
 
 use super::Engine;
@@ -109,6 +109,7 @@ impl Record {
     /// Writes nothing if only the term has ended, and not the query.
     fn write(&mut self, totals: Totals, error: Option<Error>) -> oneshot::Receiver<Result<()>> {
         self.ended = true;
+        let totals = self.owned.reported(totals);
         self.engine.driver.terms.end(self.owned.term);
         let goes_on = error.iter().chain(self.owned.stopped.get()).any(Error::is_taken_over);
         let state = match &error {
@@ -120,7 +121,13 @@ impl Record {
         let (query, seconds) = (self.id, self.began.elapsed().as_secs_f64());
         let message = error.as_ref().map(|error| error.message.as_str());
         tracing::info!(%query, state, seconds, rows = totals.rows_streamed.0, error = message, "query ended");
-        self.engine.metrics.query_ended(state, seconds, &totals);
+        let is_write = self.owned.rows_written.lock().is_some();
+        let to_clients = if is_write { Rows(0) } else { totals.rows_streamed };
+        self.engine.metrics.query_ended(
+            state,
+            seconds,
+            &Totals { rows_streamed: to_clients, ..totals },
+        );
         let (done, written) = oneshot::channel();
         if !goes_on {
             let (catalog, end) = (self.engine.catalog(), QueryChange::End { totals, error });

@@ -11,6 +11,7 @@ mod commit;
 mod modes;
 mod remaking;
 mod snapshot;
+mod uncommitted;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::modes::{Control, Isolation, Modes};
 pub use self::snapshot::{Snapshot, check_views};
+use self::uncommitted::UncommittedWrites;
 use super::pg_catalog::Assignment;
 use super::statement::Command;
 use super::variables::Variables;
@@ -43,6 +45,7 @@ pub struct Transaction {
     /// They keep its files from being deleted.
     pub(super) writes: Vec<Arc<Write>>,
     recipes: Vec<Arc<remaking::Recipe>>,
+    uncommitted: UncommittedWrites,
     /// An answer that is read later sets it too.
     failed: Arc<AtomicBool>,
     /// It stands for a block that has ended with an earlier session.
@@ -84,6 +87,7 @@ struct Mark {
     cursors: u64,
     edits: usize,
     writes: usize,
+    uncommitted: usize,
 }
 
 struct Savepoint {
@@ -592,6 +596,7 @@ impl Session {
                 tables: self.engine.tables.begin(Scope::Several),
                 writes: Vec::new(),
                 recipes: Vec::new(),
+                uncommitted: UncommittedWrites::new(self.engine.clone()),
                 failed: Arc::default(),
                 is_lost: false,
                 is_lenient: false,
@@ -638,9 +643,13 @@ impl Session {
 
     /// Whatever it has not committed is gone.
     pub(super) async fn end_transaction(&mut self, committed: bool) {
-        let Some(Transaction { on_commit, start, .. }) = self.transaction.take() else { return };
+        let Some(Transaction { on_commit, start, mut uncommitted, .. }) = self.transaction.take()
+        else {
+            return;
+        };
         self.variables = if committed { on_commit } else { start.variables }.within(None);
         self.note_state();
+        uncommitted.roll_back_to(0).await;
         let stays = |it: &Cursor| committed || it.number <= start.cursors;
         self.close_cursors(|it| !(it.outlives_transaction && stays(it))).await;
     }
@@ -653,6 +662,7 @@ impl Session {
             cursors: self.cursors_declared,
             edits: self.tables().catalog().savepoint(),
             writes: transaction.map_or(0, |it| it.writes.len()),
+            uncommitted: transaction.map_or(0, |it| it.uncommitted.terms.len()),
         }
     }
 
@@ -687,6 +697,7 @@ impl Session {
         transaction.writes.truncate(mark.writes);
         transaction.failed.store(false, Relaxed);
         transaction.on_commit = mark.on_commit;
+        transaction.uncommitted.roll_back_to(mark.uncommitted).await;
         self.variables = mark.variables;
         self.close_cursors(|it| it.number > mark.cursors).await;
         Ok(number)

@@ -64,12 +64,12 @@ pub(super) struct Unrecorded {
 
 impl Unrecorded {
     pub async fn record(self, error: Option<&Error>) -> Result<()> {
-        self.record.end(Totals { rows_streamed: Rows(0), ..self.totals }, error).await
+        self.record.end(self.totals, error).await
     }
 
     /// For a write that has not committed, and so fails if this does.
     pub async fn record_or_fail(self, error: Option<&Error>) -> Result<()> {
-        self.record.end_answer(Totals { rows_streamed: Rows(0), ..self.totals }, error).await
+        self.record.end_answer(self.totals, error).await
     }
 }
 
@@ -224,7 +224,13 @@ impl Writer {
         }
     }
 
+    /// For the history, which shows them while it runs too.
+    pub fn note_rows_written(&self, rows: Rows) {
+        *self.record.owned.rows_written.lock() = Some(rows);
+    }
+
     pub async fn submit(&self, rows: Lowered) -> Result<RunningQuery> {
+        self.note_rows_written(Rows(0));
         let (engine, id) = (self.engine.clone(), self.record.id);
         let (user, settings) = (self.user.clone(), self.settings.clone());
         let (ordering, _wanted) = engine.ordering(&user);
@@ -241,11 +247,12 @@ impl Writer {
     ) -> Result<Vec<WrittenFile>> {
         let mut running = self.submit(rows).await?;
         let collecting = async {
-            let mut files = Vec::new();
+            let (mut files, mut rows) = (Vec::new(), Rows(0));
             loop {
                 let batch = running.try_next().await?;
                 if running.take_retraction() {
                     files.clear();
+                    rows = Rows(0);
                 }
                 let Some(batch) = batch else { return Ok(files) };
                 for mut written in written_files(&batch)? {
@@ -253,8 +260,10 @@ impl Writer {
                         written.zones = [Zone::around(&written.zones)].into();
                     }
                     on_each(&written);
+                    rows += written.rows();
                     files.push(written);
                 }
+                self.note_rows_written(rows);
             }
         };
         let files = self.interrupt.guard(collecting).await;

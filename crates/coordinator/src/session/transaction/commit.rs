@@ -71,6 +71,10 @@ impl Session {
                 // A commit has itself told the history that the query finished.
                 Some(write) if commits => drop(write.record(outcome.as_ref().err()).await),
                 Some(write) => {
+                    if let Some(transaction) = self.transaction.as_mut().filter(|_| outcome.is_ok())
+                    {
+                        transaction.uncommitted.terms.push(write.record.owned.term);
+                    }
                     let recorded = write.record_or_fail(outcome.as_ref().err()).await;
                     outcome = outcome.and_then(|it| recorded.map(|()| it));
                 }
@@ -109,10 +113,16 @@ impl Session {
     async fn try_to_commit(&mut self, term: Option<Term>) -> Result<()> {
         self.check_leaves_no_setting()?;
         let has_changes = self.tables().catalog().has_changes();
+        // Only a commit that is known to have failed lets the history call these rolled back.
+        let writes = self.transaction.as_mut().map(|it| std::mem::take(&mut it.uncommitted.terms));
         let outcome = if has_changes { self.commit_with_all_files(term).await } else { Ok(()) };
         let state = outcome.as_ref().err().map(|error| error.state);
         self.commit_is_in_doubt = state == Some(SqlState::TRANSACTION_RESOLUTION_UNKNOWN);
         self.has_effects |= has_changes && outcome.is_ok() || self.commit_is_in_doubt;
+        let has_failed = outcome.is_err() && !self.commit_is_in_doubt;
+        if let Some(transaction) = self.transaction.as_mut().filter(|_| has_failed) {
+            transaction.uncommitted.terms = writes.unwrap_or_default();
+        }
         outcome?;
         self.end_transaction(true).await;
         if has_changes {

@@ -105,7 +105,6 @@ impl Session {
             catalog.replace_files_of(write.id(), self.interrupt.guard(write.secure(&new)).await?)
         };
         let made = making.await;
-        let totals = Totals { rows_streamed: Rows(0), ..totals };
         let _ = writer.record.end(totals, made.as_ref().err()).await;
         made.map(|()| true)
     }
