@@ -18,12 +18,15 @@ import duckdb_extensions
 
 from harness import paths
 
-SUITES = ("tpch", "tpcds", "freight", "music")
+#: Each of these keeps half of its queries in a folder `held_out`, for the final measurement.
+HALVED_SUITES = ("keys", "nulls", "wide", "clicks", "groups")
+SUITES = ("tpch", "tpcds", "freight", "music", *HALVED_SUITES)
 FREIGHT_TABLES = (
     *("campaigns", "carriers", "claims", "contracts", "customers", "depots", "documents"),
     *("invoices", "lanes", "payments", "rates", "scans", "shipments", "vehicles"),
 )
 
+_BENCHMARKS = paths.ROOT / "benchmarks"
 _TPC_GENERATORS = {"tpch": "dbgen", "tpcds": "dsdgen"}
 _MOST_FILES_PER_TABLE = 16
 
@@ -38,11 +41,15 @@ class DataSet:
         return {file.parent.name: file.parent for file in sorted(self.folder.glob("*/*.parquet"))}
 
 
-def dataset(suite: str, scale: float) -> DataSet:
-    """The tables of a suite at a scale."""
-    own = {"freight": _make_freight, "music": _make_music}
-    make = own.get(suite, lambda *args: _make_tpc(suite, *args))
-    return DataSet(cached(f"{suite}-{scale:g}", lambda folder: make(scale, folder)))
+def dataset(suite: str, scale: float, seed: int = 1) -> DataSet:
+    """The tables of a suite at a scale. TPC's are the same for every seed."""
+    name = f"{suite}-{scale:g}"
+    if suite in _TPC_GENERATORS:
+        return DataSet(cached(name, lambda folder: _make_tpc(suite, scale, folder)))
+    name += "" if seed == 1 else f"-seed-{seed}"
+    if suite == "freight":
+        return DataSet(cached(name, lambda folder: _make_freight(scale, seed, folder)))
+    return DataSet(cached(name, lambda folder: _make_from_ddl(suite, scale, seed, folder)))
 
 
 def from_script(script: Path) -> DataSet:
@@ -61,11 +68,15 @@ def from_script(script: Path) -> DataSet:
 def queries(suite: str) -> dict[str, str]:
     """The text of each query of a suite, by name."""
     if suite not in _TPC_GENERATORS:
-        files = sorted((paths.ROOT / "benchmarks" / suite).glob("*.sql"))
-        return {file.stem: file.read_text().strip().rstrip(";") for file in files}
+        return _read_queries(_BENCHMARKS / suite)
     with _with_extension(suite) as db:
         numbered = db.execute(f"SELECT query_nr, query FROM {suite}_queries()").fetchall()
     return {f"{number:02}": sql.strip().rstrip(";") for number, sql in numbered}
+
+
+def held_out_queries(suite: str) -> dict[str, str]:
+    """The queries that nobody may tune to. Only `HALVED_SUITES` have any."""
+    return _read_queries(_BENCHMARKS / suite / "held_out")
 
 
 def cached(name: str, make: Callable[[Path], None]) -> Path:
@@ -81,6 +92,10 @@ def cached(name: str, make: Callable[[Path], None]) -> Path:
             make(partial)
             partial.rename(folder)
     return folder
+
+
+def _read_queries(folder: Path) -> dict[str, str]:
+    return {it.stem: it.read_text().strip().rstrip(";") for it in sorted(folder.glob("*.sql"))}
 
 
 def _with_extension(name: str, database: str = ":memory:") -> duckdb.DuckDBPyConnection:
@@ -112,13 +127,16 @@ def _export_all(db: duckdb.DuckDBPyConnection, folder: Path, least_rows_per_file
             db.execute(f"COPY ({part}) TO '{folder / table}/{number:05}.parquet'")
 
 
-def _make_freight(scale: float, folder: Path) -> None:
-    command = [paths.PROGRAM, "generate", "--scale", f"{scale:g}", "--seed", "1", "--out", folder]
-    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+def _make_freight(scale: float, seed: int, folder: Path) -> None:
+    flags = ["--scale", f"{scale:g}", "--seed", str(seed), "--out", str(folder)]
+    subprocess.run([paths.PROGRAM, "generate", *flags], check=True, stdout=subprocess.DEVNULL)
 
 
-def _make_music(scale: float, folder: Path) -> None:
-    with duckdb.connect() as db:
-        db.execute(f"CREATE MACRO scale() AS {scale}; CREATE MACRO seed() AS 1")
-        db.execute((paths.ROOT / "benchmarks" / "music" / "tables.ddl").read_text())
+def _make_from_ddl(suite: str, scale: float, seed: int, folder: Path) -> None:
+    spill = folder / "spill"
+    with duckdb.connect(config={"temp_directory": str(spill)}) as db:
+        db.execute("SET enable_progress_bar = false")
+        db.execute(f"CREATE MACRO scale() AS {scale}; CREATE MACRO seed() AS {seed}")
+        db.execute((_BENCHMARKS / "macros.ddl").read_text())
+        db.execute((_BENCHMARKS / suite / "tables.ddl").read_text())
         _export_all(db, folder, least_rows_per_file=100_000)

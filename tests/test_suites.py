@@ -7,6 +7,7 @@ from harness.statistics import LIES
 
 # Below scale 1, many TPC-DS queries return no rows, and would prove little.
 SCALES = {"tpch": 0.1, "tpcds": 1, "freight": 0.1, "music": 0.1}
+SCALES |= dict.fromkeys(datasets.HALVED_SUITES, 0.1)
 
 # A lie, and the settings to run under it. A plan that trusts a lie may be very slow, but not wrong.
 CONDITIONS = {

@@ -1,14 +1,8 @@
 -- A music service, for DuckDB to make. It shares nothing with the freight data or TPC's: keys are
--- sparse, textual or composite, and relations are many to many. `scale()` and `seed()` are given.
-CREATE MACRO size(n) AS greatest(n * scale(), 10)::BIGINT;
-CREATE MACRO unit(i, salt) AS hash(i, salt, seed()) % 1000000007 / 1000000007;
-CREATE MACRO even(i, salt, n) AS floor(unit(i, salt) * n)::BIGINT;
-CREATE MACRO zipf(i, salt, n) AS floor(pow(n + 1, unit(i, salt)))::BIGINT - 1;
-CREATE MACRO leaning(i, salt, n) AS floor(pow(unit(i, salt), 3) * n)::BIGINT;
+-- sparse, textual or composite, and relations are many to many. The macros are in ../macros.ddl.
 CREATE MACRO user_key(n) AS n * 7919 + 1000003;
 CREATE MACRO email(n) AS 'listener.' || n || '@example.org';
 CREATE MACRO isrc(n) AS 'QZ' || lpad((n * 31)::VARCHAR, 10, '0');
-CREATE MACRO country(n) AS chr((65 + n // 26)::INT) || chr((65 + n % 26)::INT);
 
 CREATE TABLE countries AS SELECT country(i) AS country, 'zone ' || i % 7 AS zone FROM range(120) t(i);
 CREATE TABLE cities AS

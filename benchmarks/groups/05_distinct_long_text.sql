@@ -1,0 +1,4 @@
+-- The texts are long, and alike at their start.
+SELECT firmware, count(DISTINCT topic) AS topics
+FROM messages
+GROUP BY firmware;
