@@ -41,14 +41,20 @@ class DataSet:
         return {file.parent.name: file.parent for file in sorted(self.folder.glob("*/*.parquet"))}
 
 
-def dataset(suite: str, scale: float, seed: int = 1) -> DataSet:
-    """The tables of a suite at a scale. TPC's are the same for every seed."""
+def dataset(suite: str, scale: float, seed: int = 1, disorder: float = 0) -> DataSet:
+    """The tables of a suite at a scale. TPC's are the same for every seed.
+
+    `disorder` is the share of each table's rows that is moved to random places.
+    """
+    if disorder and suite != "freight":
+        raise ValueError(f"only freight can be made with disorder, and not {suite}")
     name = f"{suite}-{scale:g}"
     if suite in _TPC_GENERATORS:
         return DataSet(cached(name, lambda folder: _make_tpc(suite, scale, folder)))
     name += "" if seed == 1 else f"-seed-{seed}"
     if suite == "freight":
-        return DataSet(cached(name, lambda folder: _make_freight(scale, seed, folder)))
+        name += f"-disorder-{disorder:g}" if disorder else ""
+        return DataSet(cached(name, lambda folder: _make_freight(scale, seed, disorder, folder)))
     return DataSet(cached(name, lambda folder: _make_from_ddl(suite, scale, seed, folder)))
 
 
@@ -127,8 +133,9 @@ def _export_all(db: duckdb.DuckDBPyConnection, folder: Path, least_rows_per_file
             db.execute(f"COPY ({part}) TO '{folder / table}/{number:05}.parquet'")
 
 
-def _make_freight(scale: float, seed: int, folder: Path) -> None:
+def _make_freight(scale: float, seed: int, disorder: float, folder: Path) -> None:
     flags = ["--scale", f"{scale:g}", "--seed", str(seed), "--out", str(folder)]
+    flags += ["--disorder", str(disorder)] if disorder else []
     subprocess.run([paths.PROGRAM, "generate", *flags], check=True, stdout=subprocess.DEVNULL)
 
 

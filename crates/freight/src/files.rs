@@ -12,7 +12,7 @@ use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use rayon::prelude::*;
 
-use crate::{Error, Freight, Part, Table};
+use crate::{Disorder, Error, Freight, Part, Table};
 
 /// Says in the top folder which data set is there.
 const RECIPE: &str = "recipe.txt";
@@ -38,14 +38,15 @@ impl Freight {
         &self,
         folder: &Path,
         part: Part,
+        disorder: Disorder,
         report: impl Fn(Written) + Sync,
     ) -> Result<Vec<Written>, Error> {
-        self.claim(folder, part)?;
+        self.claim(folder, part, disorder)?;
         let files = Table::ALL.into_iter().flat_map(|table| self.files(table, part));
         let written = files.par_bridge().map(|(table, rows)| {
             let path = folder.join(table.name()).join(format!("{:014}.parquet", rows.start));
             let count = rows.end - rows.start;
-            let bytes = publish(&path, |file| self.encode(table, rows, file))?;
+            let bytes = publish(&path, |file| self.encode(table, rows, disorder, file))?;
             let written = Written { table, rows: count, bytes };
             report(written);
             Ok(written)
@@ -53,8 +54,11 @@ impl Freight {
         written.collect()
     }
 
-    fn claim(&self, folder: &Path, part: Part) -> Result<(), Error> {
-        let recipe = format!("--scale {} --seed {} --parts {}", self.scale, self.seed, part.of);
+    fn claim(&self, folder: &Path, part: Part, disorder: Disorder) -> Result<(), Error> {
+        let mut recipe = format!("--scale {} --seed {} --parts {}", self.scale, self.seed, part.of);
+        if disorder != Disorder::NONE {
+            recipe += &format!(" --disorder {}", disorder.0);
+        }
         // Another part writes its recipe before its tables, so look at the tables first.
         let table = Table::ALL.iter().map(|table| table.name()).find(|t| folder.join(t).exists());
         let found = match fs::read_to_string(folder.join(RECIPE)) {
@@ -77,14 +81,20 @@ impl Freight {
         (start..end).step_by(rows as usize).map(move |first| (table, first..end.min(first + rows)))
     }
 
-    fn encode(&self, table: Table, rows: Range<u64>, file: &mut fs::File) -> Result<(), Failure> {
+    fn encode(
+        &self,
+        table: Table,
+        rows: Range<u64>,
+        disorder: Disorder,
+        file: &mut fs::File,
+    ) -> Result<(), Failure> {
         let properties = WriterProperties::builder()
             .set_compression(Compression::SNAPPY)
             .set_max_row_group_row_count(Some(group_rows(table) as usize))
             .set_dictionary_page_size_limit(128 << 10)
             .build();
         let mut writer = ArrowWriter::try_new(file, self.schema(table), Some(properties))?;
-        self.batches(table, rows).try_for_each(|batch| writer.write(&batch))?;
+        self.batches_at(table, rows, disorder).try_for_each(|batch| writer.write(&batch))?;
         writer.close()?;
         Ok(())
     }

@@ -7,6 +7,7 @@
 mod billing;
 mod columns;
 mod customers;
+mod disorder;
 mod files;
 mod network;
 mod shipments;
@@ -24,6 +25,8 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
 use serde::{Deserialize, Serialize};
 
+pub use disorder::Disorder;
+use disorder::Placement;
 pub use files::Written;
 pub use totals::Total;
 
@@ -34,6 +37,8 @@ const LARGEST_SCALE: f64 = 1e7;
 pub enum Error {
     #[error("the scale must be above 0 and at most {LARGEST_SCALE}, not {0}")]
     Scale(f64),
+    #[error("the disorder is a share of the rows, from 0 to 1, and cannot be {0}")]
+    Disorder(f64),
     #[error("there is no part {number} of {of}: parts are numbered from 0")]
     Part { number: u64, of: u64 },
     #[error("{folder} holds other data ({found}), so choose another folder or delete it")]
@@ -148,20 +153,33 @@ impl Freight {
     }
 
     pub fn schema(&self, table: Table) -> SchemaRef {
-        self.batch(table, 0..0).schema()
+        self.batch(table, &[]).schema()
     }
 
     /// These rows of a table, which are numbered from 0, made as they are asked for.
     pub fn batches(self, table: Table, rows: Range<u64>) -> impl Iterator<Item = RecordBatch> {
-        let end = rows.end.min(self.rows(table));
-        let step = table.batch_rows();
-        let starts = (rows.start..end).step_by(step as usize);
-        starts.map(move |start| self.batch(table, start..end.min(start + step)))
+        self.batches_at(table, rows, Disorder::NONE)
     }
 
-    fn batch(&self, table: Table, rows: Range<u64>) -> RecordBatch {
+    /// The rows that the disorder puts at these places.
+    fn batches_at(
+        self,
+        table: Table,
+        places: Range<u64>,
+        disorder: Disorder,
+    ) -> impl Iterator<Item = RecordBatch> {
+        let placement = Placement::new(&self, table, disorder);
+        let end = places.end.min(self.rows(table));
+        let step = table.batch_rows();
+        (places.start..end).step_by(step as usize).map(move |start| {
+            let places = start..end.min(start + step);
+            self.batch(table, &places.map(|place| placement.row_at(place)).collect::<Vec<_>>())
+        })
+    }
+
+    fn batch(&self, table: Table, rows: &[u64]) -> RecordBatch {
         // A row's id is its number plus one.
-        let ids = rows.map(|row| row + 1);
+        let ids = rows.iter().map(|row| row + 1);
         match table {
             Table::Scans => self.scans(ids),
             Table::Shipments => self.shipments(ids),

@@ -1,7 +1,7 @@
 use std::collections::HashMap;
 
-use arrow::array::{AsArray, RecordBatch};
-use arrow::compute::concat_batches;
+use arrow::array::{AsArray, RecordBatch, UInt64Array};
+use arrow::compute::{concat_batches, take_record_batch};
 use arrow::datatypes::Int64Type;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
@@ -86,7 +86,7 @@ fn a_shipment_and_its_contract_and_invoices_agree_on_the_customer() {
 fn parts_fill_one_folder_which_refuses_another_data_set() {
     let folder = tempfile::tempdir().unwrap();
     for number in [1, 0] {
-        small(1).write(folder.path(), Part::new(number, 2).unwrap(), drop).unwrap();
+        small(1).write(folder.path(), Part::new(number, 2).unwrap(), Disorder::NONE, drop).unwrap();
     }
     let files = std::fs::read_dir(folder.path().join("scans")).unwrap();
     let mut paths: Vec<_> = files.map(|entry| entry.unwrap().path()).collect();
@@ -99,6 +99,47 @@ fn parts_fill_one_folder_which_refuses_another_data_set() {
     let read = concat_batches(&small(1).schema(Table::Scans), &read).unwrap();
     assert!(paths.len() > 2 && read == in_parts(small(1), Table::Scans, 1));
 
-    let refused = small(2).write(folder.path(), Part::new(0, 2).unwrap(), drop);
+    let refused = small(2).write(folder.path(), Part::new(0, 2).unwrap(), Disorder::NONE, drop);
     assert!(matches!(refused, Err(Error::Occupied { .. })));
+    let disorder = Disorder::new(0.1).unwrap();
+    let refused = small(1).write(folder.path(), Part::new(0, 2).unwrap(), disorder, drop);
+    assert!(matches!(refused, Err(Error::Occupied { .. })));
+}
+
+#[test]
+fn disorder_moves_its_share_of_the_rows_far_and_loses_none() {
+    for (table, share) in Table::ALL.into_iter().flat_map(|t| [0.0, 0.01, 0.5, 1.0].map(|s| (t, s)))
+    {
+        let rows = small(1).rows(table);
+        let placement = Placement::new(&small(1), table, Disorder::new(share).unwrap());
+        let mut placed: Vec<_> = (0..rows).map(|place| placement.row_at(place)).collect();
+        let distances = placed.iter().zip(0..).map(|(row, place)| row.abs_diff(place));
+        let moves: Vec<_> = distances.filter(|distance| *distance > 0).collect();
+        assert!((moves.len() as f64 - share * rows as f64).abs() < 2.0, "{table:?} {share}");
+        if moves.len() > 500 {
+            // Two random places are a third of the table apart, on average.
+            let mean = moves.iter().sum::<u64>() as f64 / moves.len() as f64 / rows as f64;
+            assert!((0.28..0.39).contains(&mean), "{table:?} {share}: {mean}");
+        }
+        placed.sort();
+        assert!(placed.into_iter().eq(0..rows), "{table:?} {share}");
+    }
+    assert!([-0.1, 1.1, f64::NAN].iter().all(|&share| Disorder::new(share).is_err()));
+}
+
+#[test]
+fn disorder_changes_no_row_and_does_not_depend_on_the_parts() {
+    let disorder = Disorder::new(0.3).unwrap();
+    for table in Table::ALL {
+        let parts = (0..7).map(|number| small(1).rows_of(table, Part::new(number, 7).unwrap()));
+        let made: Vec<_> = parts.flat_map(|it| small(1).batches_at(table, it, disorder)).collect();
+        let placement = Placement::new(&small(1), table, disorder);
+        let rows = (0..small(1).rows(table)).map(|place| placement.row_at(place));
+        let wanted =
+            take_record_batch(&in_parts(small(1), table, 1), &UInt64Array::from_iter_values(rows));
+        assert!(
+            concat_batches(&small(1).schema(table), &made).unwrap() == wanted.unwrap(),
+            "{table:?}"
+        );
+    }
 }

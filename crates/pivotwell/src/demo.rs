@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::HumanCount;
 use itertools::Itertools;
-use pivotwell_freight::{Freight, Part};
+use pivotwell_freight::{Disorder, Freight, Part};
 
 use crate::cluster::{self, Cluster};
 use crate::signals::stop_requested;
@@ -48,7 +48,7 @@ pub async fn run(flags: Flags) -> Result<()> {
 
     chapter("1. Two years of a freight firm, and a cluster of four workers");
     // Not interrupted, since the folder cannot be removed while it is being written.
-    let files = freight.write(&data, Part::WHOLE, |_| {})?;
+    let files = freight.write(&data, Part::WHOLE, Disorder::NONE, |_| {})?;
     let rows = HumanCount(files.iter().map(|file| file.rows).sum());
     say(&format!("Wrote {rows} rows of Parquet under {}.", folder.path().display()));
 
