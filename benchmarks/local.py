@@ -6,9 +6,11 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from harness import datasets
+from harness import datasets, disks
 from harness.cluster import Cluster
 from harness.database import Database
+
+_REPLICATION_LIMIT_SECONDS = 600
 
 
 def add_size_options(parser: argparse.ArgumentParser, workers: int, slots: int) -> None:
@@ -37,3 +39,18 @@ def database(suite: str, scale: float, size: argparse.Namespace, **shape) -> Ite
         Database(started, data, size.workers * size.slots) as loaded,
     ):
         yield loaded
+
+
+def load(started: Cluster, data: datasets.DataSet, stored: bool) -> None:
+    """Makes and analyzes the tables. Stored ones are made with no option, as a user would first."""
+    with started.connect() as connection:
+        for table, folder in data.tables.items():
+            files = f"{table}_files" if stored else table
+            connection.execute(
+                f"CREATE EXTERNAL TABLE {files} STORED AS PARQUET LOCATION '{folder}/'"
+            )
+            if stored:
+                connection.execute(f"CREATE TABLE {table} AS SELECT * FROM {files}")
+                connection.execute(f"DROP TABLE {files}")
+            connection.execute(f"ANALYZE {table}")
+    disks.wait_until_whole(started, _REPLICATION_LIMIT_SECONDS)

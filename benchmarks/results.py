@@ -31,6 +31,7 @@ class Run:
     bytes_shuffled: int = 0
     bytes_broadcast: int = 0
     error: str | None = None
+    processor_seconds: float = 0
 
 
 class Ratio(NamedTuple):
