@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 import duckdb
-import tableauhyperapi as hyper
+import tableauhyperapi as hyper  # type: ignore[import-not-found]
 
 Tables = dict[str, list[str]]
 

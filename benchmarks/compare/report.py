@@ -81,7 +81,7 @@ def table(results: Results) -> str:
     """The median of each query, in milliseconds."""
     engines = results.setup["engines"]
     rows = [[query, *(_cell(results, query, it) for it in engines)] for query in results.queries]
-    return tabulate(rows, headers=["ms", *engines], disable_numparse=True, stralign="right")
+    return str(tabulate(rows, headers=["ms", *engines], disable_numparse=True, stralign="right"))
 
 
 def summary(results: Results) -> str:
