@@ -15,21 +15,20 @@ from harness import datasets
 from harness.client import Client
 from harness.oracle import Oracle
 
-#: Each key's column, and the cheapest expression that reads it.
-_KEYS = {"integer key": ("id", "id"), "text key": ("code", "octet_length(code)")}
+_KEYS = {"integer key": "id", "text key": "code"}
 
 #: The processor seconds of a query under a join strategy.
 Cost = Callable[[str, str], float]
 
 
-def seconds_a_row(cost: Cost, key: str, read: str, lines: int, heads: int) -> dict[str, float]:
-    def scan(table: str, first: str = read) -> float:
-        return cost(f"SELECT max({first}), sum(price), sum(weight) FROM {table}", "auto")
+def seconds_a_row(cost: Cost, key: str, lines: int, heads: int) -> dict[str, float]:
+    def scan(table: str, first: str = key) -> float:
+        return cost(f"SELECT count({first}), count(price), count(weight) FROM {table}", "auto")
 
     def join(probe: str, build: str, strategy: str) -> float:
         """The join is outer, so that no filter can drop a probing row early."""
-        sums = "sum(p.price), sum(p.weight), sum(b.price), sum(b.weight)"
-        return cost(f"SELECT {sums} FROM {probe} p LEFT JOIN {build} b USING ({key})", strategy)
+        kept = "count(p.price), count(p.weight), count(b.price), count(b.weight)"
+        return cost(f"SELECT {kept} FROM {probe} p LEFT JOIN {build} b USING ({key})", strategy)
 
     def shuffle(table: str) -> float:
         return join(table, "few", "shuffle") - join(table, "few", "broadcast")
@@ -44,7 +43,7 @@ def seconds_a_row(cost: Cost, key: str, read: str, lines: int, heads: int) -> di
         "shuffle": shuffled / lines,
         "build": (built - scan("heads") - shuffle("heads")) / heads,
         "probe": (join("lines", "heads", "shuffle") - built - scanned - shuffled) / lines,
-        "aggregate": (grouping("event") - scan("lines", "octet_length(event)")) / lines,
+        "aggregate": (grouping("event") - scan("lines", "event")) / lines,
         "many groups": (grouping(key) - scanned) / lines,
     }
 
@@ -59,8 +58,7 @@ def measure(options: argparse.Namespace) -> dict[str, list[dict[str, float]]]:
         contextlib.closing(Client(cluster)) as client,
     ):
         local.load(cluster, data, stored=True)
-        # DuckDB's `octet_length` takes no text, and its `strlen` counts bytes.
-        expect = functools.cache(lambda sql: oracle.expect(sql.replace("octet_length", "strlen")))
+        expect = functools.cache(oracle.expect)
 
         def cost(sql: str, strategy: str) -> float:
             expected = expect(sql)
@@ -72,14 +70,12 @@ def measure(options: argparse.Namespace) -> dict[str, list[dict[str, float]]]:
 
         rows = dict(client.records("SELECT name, row_count FROM system.tables"))
 
-        def repeat(key: str, read: str) -> dict[str, float]:
-            return seconds_a_row(cost, key, read, rows["lines"], rows["heads"])
+        def repeats(key: str) -> list[dict[str, float]]:
+            once = functools.partial(seconds_a_row, cost, key, rows["lines"], rows["heads"])
+            once()  # Warms up.
+            return [once() for _ in range(options.repeats)]
 
-        # The first repeat warms up.
-        return {
-            name: [repeat(*key) for _ in range(1 + options.repeats)][1:]
-            for name, key in _KEYS.items()
-        }
+        return {name: repeats(key) for name, key in _KEYS.items()}
 
 
 def nominal_ghz() -> float | None:
