@@ -279,9 +279,11 @@ impl Planner {
         let by = |keys: &[ColumnId]| {
             if keys.is_empty() { String::new() } else { format!(" by {}", self.names(keys)) }
         };
-        let aggregating = |title: &str, aggregate: &protocol::Aggregate| {
-            let calls = self.texts(aggregate.calls.iter().map(|call| call.call), ", ");
-            format!("{}{}", format!("{title} {calls}").trim_end(), by(&aggregate.keys))
+        let aggregating = |title: &str, aggregate: &protocol::Aggregate| match self
+            .texts(aggregate.calls.iter().map(|call| call.call), ", ")
+        {
+            calls if calls.is_empty() => format!("{title} to distinct rows{}", by(&aggregate.keys)),
+            calls => format!("{title} {calls}{}", by(&aggregate.keys)),
         };
         Some(match operator {
             Operator::Filter(predicate) => {

@@ -24,6 +24,7 @@ mod tests;
 mod top_n;
 mod unnest;
 mod window;
+mod wording;
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -3,20 +3,16 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, SchemaRef};
-use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Column as Reference, DFSchema, Result};
 use datafusion::execution::TaskContext;
-use datafusion::logical_expr::{Expr, binary_expr, cast, lit};
-use datafusion::sql::unparser::Unparser;
-use datafusion::sql::unparser::dialect::CustomDialect;
+use datafusion::logical_expr::{Expr, cast, lit};
 use itertools::Itertools;
 use pivotwell_dialect::barrier::is_leakproof;
-use pivotwell_executor::effects::checked_operation;
 use pivotwell_planner::query;
 use pivotwell_protocol::{ColumnId, ExprId, TableId, TableSample, Value, ZoneKey};
-use pivotwell_visit::TreeNode;
 
 use super::spans;
+use super::wording::as_written;
 use crate::selectivity::{Estimator, Profile};
 use pivotwell_executor::effects;
 use pivotwell_executor::program::{self, Program};
@@ -94,8 +90,11 @@ impl Definitions {
         field: &Field,
         sources: impl Iterator<Item = ColumnId>,
     ) -> Result<ColumnId> {
+        let mut sources = sources.peekable();
+        let first = sources.peek().filter(|_| is_internal(field.name()));
+        let name = first.map_or(field.name(), |first| &self.columns[first.index()].name).clone();
         let profile = self.estimator.merge(field.data_type(), sources);
-        self.column(field.name(), field.data_type(), profile)
+        self.column(&name, field.data_type(), profile)
     }
 
     /// A new id for values of `original`.
@@ -117,7 +116,7 @@ impl Definitions {
 
     /// Gives a computed column the first alias that the user wrote for it.
     pub fn offer_name(&mut self, id: ColumnId, alias: &str) {
-        let written = !alias.starts_with("__") && !alias.contains(['(', '.']);
+        let written = !is_internal(alias) && !alias.contains(['(', '.']);
         if written && std::mem::take(&mut self.unnamed[id.index()]) {
             self.columns[id.index()].name = shorten(alias.to_owned(), NAME_CHARS);
         }
@@ -213,21 +212,11 @@ impl Definitions {
 
     /// The expression as SQL, with the names that the user knows.
     fn describe(&self, expr: &Expr) -> Result<String> {
-        let named = expr.clone().transform_up(|node| {
-            let column = as_column(&node).and_then(|id| self.columns.get(id.index()));
-            let named = column.map(|column| Reference::new_unqualified(&column.name).into());
-            let written = named.or_else(|| {
-                let (left, op, right) = checked_operation(&node)?;
-                Some(binary_expr(left.clone(), op, right.clone()))
-            });
-            let written = written.or_else(|| {
-                pivotwell_dialect::as_cast(&node).map(|(value, to)| cast(value.clone(), to))
-            });
-            Ok(written.map_or(Transformed::no(node), Transformed::yes))
-        });
-        let named = named.data()?;
-        let sql = Unparser::new(&CustomDialect::default()).with_pretty(true).expr_to_sql(&named);
-        Ok(shorten(sql.map_or_else(|_| named.to_string(), |sql| sql.to_string()), TEXT_CHARS))
+        let name_column = |node: &Expr| {
+            let column = self.columns.get(as_column(node)?.index())?;
+            Some(Reference::new_unqualified(&column.name).into())
+        };
+        Ok(shorten(as_written(expr, &name_column)?, TEXT_CHARS))
     }
 }
 
@@ -240,6 +229,11 @@ pub(super) fn as_column(expr: &Expr) -> Option<ColumnId> {
 pub(super) fn columns_of(expr: &Expr) -> Vec<ColumnId> {
     let references = expr.column_refs().into_iter();
     references.filter_map(|column| program::column_id(&column.name)).sorted().collect()
+}
+
+/// Whether planning gave a column this name, and not the user.
+fn is_internal(name: &str) -> bool {
+    name.starts_with("__") || name.starts_with("?column?")
 }
 
 fn shorten(mut text: String, chars: usize) -> String {
