@@ -121,6 +121,20 @@ def test_a_query_is_followed_from_the_editor_through_its_pivot(own, visit):
     expect(page.locator(".node.scan", has_text="large").first).to_contain_text("50 →")
 
 
+def test_a_query_s_page_shows_its_slowest_steps_hot_keys_and_workers(own, visit):
+    sql = "SELECT max(n) FROM (SELECT lag(id) OVER (PARTITION BY k ORDER BY id) AS n FROM hot_null)"
+    query = own.client.run(sql).record.query_id
+    steps = f"SELECT step FROM system.query_steps WHERE query_id = {query} ORDER BY seconds DESC"
+    page = visit(own.cluster, f"/queries/{query}")
+    rows = page.get_by_role("region", name="Steps").get_by_role("row")
+    expect(rows.nth(1)).to_contain_text(own.client.records(steps)[0].step)
+    expect(rows.filter(has_text="Window lag(id)")).to_contain_text(re.compile(r"\d+%.* m?s.*2M"))
+    expect(page.get_by_role("list", name="Hot keys")).to_contain_text("k = NULL (3")
+    expect(page.get_by_role("region", name="Slowest workers")).to_contain_text("worker-")
+    expect(page.get_by_role("region", name="Timeline")).to_contain_text("window")
+    expect(page.locator(".figures")).to_contain_text(re.compile(r"Queued.*Processor[\d.]+ m?s"))
+
+
 def test_a_running_query_shows_its_progress_and_a_fault_and_is_cancelled(own, visit):
     page = visit(own.cluster, "/")
     with running(own.cluster.connect(), ENDLESS) as errors:

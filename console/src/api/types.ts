@@ -34,6 +34,10 @@ export interface Query {
   bytes_broadcast: number;
   bytes_spilled: number;
   attempts_retried: number;
+  cpu_seconds: number;
+  queued_seconds: number;
+  bytes_scanned: number;
+  memory_peak_bytes: number;
   error: string | null;
   sqlstate: string | null;
 }
@@ -67,6 +71,45 @@ export interface Profile {
   progress: Progress;
   plans: PlanGraph[];
   timeline: Timeline;
+  /** A profile that an earlier version saved has none. */
+  breakdown?: Breakdown;
+}
+
+export interface Breakdown {
+  stages: { id: number; title: string; hot_keys: string[] }[];
+  steps: StepCosts[];
+  /** The slowest first. */
+  workers: WorkerCosts[];
+  discards: Discards[];
+}
+
+export interface StepCosts {
+  stage: number | null;
+  title: string;
+  seconds: number;
+  cpu_seconds: number;
+  rows: number | null;
+  bytes: number | null;
+  memory_peak: number;
+  spilled: number;
+}
+
+export interface WorkerCosts {
+  name: string;
+  attempts: number;
+  attempt_seconds: number;
+  expected_seconds: number;
+  cpu_seconds: number;
+  idle_seconds: number;
+  bytes_sent: number;
+  peers: number;
+}
+
+export interface Discards {
+  reason: string;
+  attempts: number;
+  outputs: number;
+  cpu_seconds: number;
 }
 
 export interface PlanGraph {

@@ -8,6 +8,7 @@ import { Figures } from "../parts/Controls";
 import { ProblemNote } from "../parts/Notes";
 import { SqlText } from "../parts/SqlText";
 import { Plans } from "../plan/Plans";
+import { Costs } from "./Costs";
 import { CancelButton, Slices, State, Waiting } from "./Status";
 import { Timeline } from "./Timeline";
 
@@ -32,6 +33,10 @@ export function QueryPage({ id }: { id: number }) {
             ...(query.concealed
               ? { Plan: "hidden by a view" }
               : {
+                  Queued: duration(query.queued_seconds),
+                  Processor: duration(query.cpu_seconds),
+                  Memory: bytes(query.memory_peak_bytes),
+                  Scanned: bytes(query.bytes_scanned),
                   Retries: exact(query.attempts_retried),
                   Shuffled: bytes(query.bytes_shuffled),
                   Broadcast: bytes(query.bytes_broadcast),
@@ -42,6 +47,7 @@ export function QueryPage({ id }: { id: number }) {
       </div>
       {!query.concealed && <Plans detail={detail} />}
       {profile && <Timeline profile={profile} pivots={pivots} />}
+      {profile?.breakdown && <Costs breakdown={profile.breakdown} />}
     </main>
   );
 }
