@@ -8,6 +8,7 @@ mod thrash;
 use std::collections::{BTreeMap, BTreeSet};
 
 use pivotwell_planner::Planner;
+use pivotwell_protocol::profile::{Breakdown, DiscardReason};
 use pivotwell_protocol::{
     Adaptation, Counts, Error, Piece, PivotKind, PlanVersion, Result, Rows, SqlState, Task, Totals,
 };
@@ -62,6 +63,20 @@ pub struct Witness {
     shapes: BTreeMap<u32, Shapes>,
     first_shapes: Shapes,
     logged: Logged,
+}
+
+/// The profile gives a reason for each retry, and blames no fault for any other discarded work.
+pub fn check_discards(breakdown: &Breakdown, totals: &Totals) -> Verdict {
+    use DiscardReason::{Outrun, Pivot, QueryEnded, StartedOver};
+    let (discards, retried) = (&breakdown.discards, totals.attempts_retried);
+    let faults =
+        discards.iter().filter(|it| ![Outrun, Pivot, QueryEnded, StartedOver].contains(&it.reason));
+    let explained: u64 = faults.map(|it| it.attempts + it.outputs).sum();
+    // Each new start counts as one retry, whatever it discards.
+    let started_over = discards.iter().any(|it| it.reason == StartedOver);
+    require(if started_over { explained < retried } else { explained == retried }, || {
+        format!("{retried} attempts were retried, and the profile has {discards:?}")
+    })
 }
 
 fn require(holds: bool, otherwise: impl FnOnce() -> String) -> Verdict {

@@ -407,8 +407,11 @@ impl World {
                 coordinator.collected.remove(&(query, attempt));
                 self.coverage.note("a result slice was fetched, and then lost its right to commit");
             }
-            Action::End { query, outcome, totals, .. } => {
+            Action::End { query, outcome, totals, planner, trace } => {
                 let term = term(query);
+                if term.epoch == 0 {
+                    crate::checker::check_discards(&trace.breakdown(&planner), &totals)?;
+                }
                 coordinator.terms.remove(&query);
                 coordinator.unsaved_pivots.remove(&query);
                 match &outcome {
