@@ -79,6 +79,17 @@ def test_joins_go_round_cut_links_with_all_their_workers(cluster):
         assert all(attempts(worker) > before[worker.name] for worker in cluster.workers)
 
 
+def test_a_query_counts_its_detours(cluster):
+    with contextlib.closing(Client(cluster)) as client, network.cut([cluster.workers[2:4]]):
+        join_until(cluster, [("active", links) for links in (0, 0, 1, 1, 0, 0)])
+        record = client.run(JOIN, join_strategy="shuffle", adaptive="off").record
+        detoured = client.records(
+            f"SELECT * FROM system.query_workers WHERE query_id = {record.query_id} AND detours > 0"
+        )
+    assert {it.worker for it in detoured} == {it.name for it in cluster.workers[2:4]}
+    assert sum(it.detours for it in detoured) == record.detours
+
+
 def test_a_group_that_reaches_only_the_coordinator_is_left_out_and_serves_its_files(cluster):
     group, others = cluster.workers[:2], cluster.workers[2:]
     with cluster.connect() as connection, network.cut(itertools.product(group, others)):

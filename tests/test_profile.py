@@ -13,6 +13,7 @@ from harness import datasets
 from harness.client import Client, Result
 from harness.cluster import Cluster, wait_until
 from harness.database import Database
+from harness.shell import Shell
 from tests.conftest import TABLES
 
 ENDLESS = "SELECT max(md5(value::text)) FROM generate_series(1, 1000000000000)"
@@ -139,6 +140,16 @@ def test_hot_keys_are_named(database, key, named):
     assert [bool(re.fullmatch(named or "", it)) for it in found] == [True] * bool(named), found
 
 
+def test_explain_analyze_lists_every_step_that_the_tables_have(database):
+    sql = "SELECT max(n) FROM (SELECT lag(id) OVER (PARTITION BY zone) AS n FROM scans)"
+    result = database.client.run(f"EXPLAIN ANALYZE {sql}")
+    profile = "\n".join(line for (line,) in result.rows).partition("\nProfile")[2]
+    steps = part(result, "steps")
+    assert [it.step for it in steps if f"  {it.step}\n" not in profile] == []
+    assert {it.stage for it in steps} - {None} == {it.stage for it in part(result, "stages")}
+    assert re.search(r"Stage s1, window, aggregate: took", profile)
+
+
 def test_a_spill_is_put_down_to_its_step(data, tmp_path):
     with (
         Cluster(tmp_path, [data.folder], workers=1, slots=1, memory="256MiB") as cluster,
@@ -248,3 +259,22 @@ def test_a_query_s_profile_is_only_its_user_s_and_shows_nothing_that_a_view_hide
 
             ada.execute("SELECT sum(id) FROM bands")
             assert "Scan bands" in str(seen_by(ada)) and "scans" not in str(seen_by(ada))
+
+
+def test_a_query_that_is_taken_over_keeps_what_it_had_cost(tmp_path):
+    with (
+        Cluster(tmp_path, workers=1, slots=1, coordinators=2) as cluster,
+        cluster.connect(cluster.coordinators[1]) as watcher,
+        Shell(cluster.coordinators, ENDLESS) as shell,
+    ):
+
+        def cpu_seconds(table: str, condition: str) -> float:
+            sql = f"""SELECT sum(cpu_seconds) FROM system.{table}
+                      WHERE application_name = '{shell.tag}' AND {condition}"""
+            return watcher.execute(sql).fetchone()[0] or 0
+
+        wait_until(lambda: cpu_seconds("queries", "true") > 5, "the query to compute")
+        cluster.coordinator.kill()
+        inherited = "step = 'Work before the takeover'"
+        before = wait_until(lambda: cpu_seconds("query_steps", inherited), "the takeover")
+        assert 2.5 < before <= cpu_seconds("queries", "takeovers = 1")

@@ -33,8 +33,8 @@ use pivotwell_formats::storage::Tails;
 use pivotwell_planner::query::Query;
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{
-    Bookmark, Bytes, Error, QueryId, Report, Result, Save, Settings, Term, Totals, UserLimits,
-    WorkerId,
+    Bookmark, Bytes, Costs, Error, QueryId, Report, Result, Save, Settings, Term, Totals,
+    UserLimits, WorkerId,
 };
 use pivotwell_scheduler::{Elsewhere, Event, Limits, Liveness, Replayed, Scheduler, Wait};
 use pivotwell_sql::lower::Lowered;
@@ -165,13 +165,14 @@ impl Driver {
     }
 
     /// Replays a journal on the caller's thread, and hands the query to the scheduler. `client` is
-    /// what the client has, if it is here.
+    /// what the client has, if it is here, and `costs` are those under its earlier owners.
     pub fn replay(
         &self,
         owned: Arc<Owned>,
         user: String,
         journal: &[bytes::Bytes],
         client: Option<Bookmark>,
+        costs: Costs,
     ) -> Result<RunningQuery> {
         let (origin, saves) = journal.split_first().ok_or_else(|| Error::internal("no journal"))?;
         let (origin, schema) = Origin::decode(origin)?;
@@ -185,8 +186,7 @@ impl Driver {
             saves,
             client,
         )?;
-        let recorded = self.catalog.query(owned.term.query)?.map(|record| record.totals.costs);
-        let replayed = replayed.having_cost(recorded.unwrap_or_default());
+        let replayed = replayed.having_cost(costs);
         let from = client.unwrap_or_default();
         let (running, deliveries) =
             RunningQuery::new(self.clone(), owned.clone(), schema, planner, outline, from);

@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use pivotwell_catalog::{Catalog, Coordinator, LEASE, QueryChange, Roll, Unfinished};
-use pivotwell_protocol::{Error, QueryId, Result, SqlState, Term, Totals};
+use pivotwell_protocol::{Costs, Error, QueryId, Result, SqlState, Term, Totals};
 use pivotwell_scheduler::Elsewhere;
 use serde::{Deserialize, Serialize};
 
@@ -113,6 +113,13 @@ impl Peers {
     /// Of another coordinator's query: its totals, and what it waits for.
     pub fn news_of(&self, query: QueryId) -> Option<(Totals, Option<String>)> {
         self.news(|news| news.queries.get(&query).cloned()).into_iter().next()
+    }
+
+    /// What the query had cost when any of its owners last spoke, alive or not.
+    pub fn last_costs_of(&self, query: QueryId) -> Option<Costs> {
+        let view = self.view.read();
+        let said = view.coordinators.iter().filter_map(|(_, news)| news.queries.get(&query));
+        said.map(|(totals, _)| totals.costs).max_by_key(|costs| costs.cpu)
     }
 
     /// Those of the other coordinators.

@@ -54,6 +54,10 @@ pub fn copier_of(exchange: ExchangeId) -> StageId {
     StageId(u32::MAX - exchange.0)
 }
 
+pub fn is_copier(stage: StageId) -> bool {
+    stage.0 > u32::MAX / 2
+}
+
 impl Ledger {
     /// What must be there before `stage` may run: all that it reads and, since a slice's outputs are
     /// replaced together, whatever else the unrepeatable writers of that have written.

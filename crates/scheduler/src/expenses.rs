@@ -20,8 +20,9 @@ use pivotwell_protocol::{
 use crate::ledger::Attempt;
 use crate::trace::MAX_STAGES;
 
-/// All stages after the first [`MAX_STAGES`] are counted as this one, with no steps.
-const LATER_STAGES: StageId = StageId(u32::MAX);
+/// All stages after the first [`MAX_STAGES`] are counted as this one, with no steps. No plan
+/// has so many, and relays and copiers have higher ids.
+const LATER_STAGES: StageId = StageId(u32::MAX / 8);
 const MAX_AWAITED: usize = 1 << 14;
 const MAX_HOT_KEYS: usize = 32;
 

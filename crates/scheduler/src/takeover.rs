@@ -116,7 +116,7 @@ impl Replayed {
         Ok(Self(run))
     }
 
-    /// The journal holds no costs, so those of the earlier owners come from the history.
+    /// The journal holds no costs, so the new owner is told those of the earlier ones.
     pub fn having_cost(mut self, costs: Costs) -> Self {
         self.0.trace.expenses.inherit(costs);
         self

@@ -125,9 +125,13 @@ async fn take_over(
     tracing::info!(%query, epoch, rows, "took a query over");
     let is_given_twice = engine.driver.terms.get(query).is_some_and(|it| it.term == term);
     let record = Record::of(engine, term, user.clone(), true);
+    // The history has the costs as of the last save, which a long slice may have put off.
+    let saved = engine.catalog().query(query).ok().flatten().map(|it| it.totals.costs);
+    let known = saved.into_iter().chain(engine.peers.last_costs_of(query));
+    let costs = known.max_by_key(|costs| costs.cpu).unwrap_or_default();
     let replayed = match is_given_twice {
         true => Err(Error::journal_lost()),
-        false => engine.driver.replay(record.owned.clone(), user, &journal, client),
+        false => engine.driver.replay(record.owned.clone(), user, &journal, client, costs),
     };
     match replayed {
         Ok(running) => Ok((running, record)),

@@ -10,6 +10,7 @@ use pivotwell_protocol::profile::{
 use pivotwell_protocol::{Rows, StageId, StepUsage};
 
 use super::{Expenses, StageExpenses};
+use crate::copies::is_copier;
 
 /// Of more steps than this, the cheapest are shown as one.
 const MAX_STEPS: usize = 500;
@@ -53,7 +54,9 @@ impl Expenses {
 
     fn steps(&self, planner: &Planner) -> Vec<StepCosts> {
         let mut steps: Vec<(StageId, usize, String, &StepUsage)> = Vec::new();
-        for (&id, stage) in &self.stages {
+        let (copiers, stages): (Vec<_>, Vec<_>) =
+            self.stages.iter().partition(|it| is_copier(*it.0));
+        for (&id, stage) in stages {
             let titled = planner.describe_steps(id).into_iter().zip(&stage.steps).enumerate();
             let ran = titled.filter(|(_, (_, step))| !step.time.is_zero());
             steps.extend(ran.filter_map(|(at, (title, step))| Some((id, at, title?, step))));
@@ -64,9 +67,12 @@ impl Expenses {
 
         let shown: Duration = steps.iter().map(|step| step.3.cpu).sum();
         let traffic: Duration = self.workers.values().map(|it| it.traffic.cpu).sum();
-        let rest = self.costs.cpu.saturating_sub(shown + traffic + self.inherited_cpu);
+        let copying: Duration =
+            copiers.iter().flat_map(|it| &it.1.steps).map(|step| step.cpu).sum();
+        let rest = self.costs.cpu.saturating_sub(shown + traffic + copying + self.inherited_cpu);
         let unstaged = [
             ("Send rows between nodes", traffic),
+            ("Copy rows that cannot be computed again", copying),
             ("Other steps", rest),
             ("Work before the takeover", self.inherited_cpu),
         ];
