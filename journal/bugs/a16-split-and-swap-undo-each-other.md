@@ -16,5 +16,4 @@ round of the cold one, which is how the whole was.
 **Left.** The 80,000 seeds from 6,000,000 passed after this. In a run of the seeds from 8,000,000, stopped early,
 8019398, 8037629, 8059201 and 8122922 failed the checks against thrash. They are a17.
 
-**Second try.** 112,000 new seeds of the simulator. One failed a check against thrash: [a22](a22-a-pivot-logged-with-an-old-
-count.md).
+**Second try.** 112,000 new seeds of the simulator. One failed a check against thrash: [a22](a22-a-pivot-logged-with-an-old-count.md).

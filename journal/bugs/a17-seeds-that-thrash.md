@@ -10,5 +10,4 @@ was news once when it was counted and again when that exchange sealed, and the s
 
 **Test.** `a17_no_join_thrashes`, now with all four seeds. **Cost.** None.
 
-**Second try.** 112,000 new seeds of the simulator. One failed a check against thrash: [a22](a22-a-pivot-logged-with-an-old-
-count.md).
+**Second try.** 112,000 new seeds of the simulator. One failed a check against thrash: [a22](a22-a-pivot-logged-with-an-old-count.md).

@@ -11,5 +11,4 @@ of its own any more.
 
 **Cost.** Such a window sorts again.
 
-**Second try.** Some forty forms. The order was lost past subqueries and `unnest` ([q64](q64-sorted-subquery-past-a-
-join.md)), and that of an array's items too ([q63](q63-order-of-items.md)).
+**Second try.** Some forty forms. The order was lost past subqueries and `unnest` ([q64](q64-sorted-subquery-past-a-join.md)), and that of an array's items too ([q63](q63-order-of-items.md)).

@@ -10,5 +10,4 @@
 
 **Cost.** None.
 
-**Second try.** Constants with a precision held. Casts to `interval(p)` and `time(p)` were refused ([q73](q73-small-
-valid-expressions.md)).
+**Second try.** Constants with a precision held. Casts to `interval(p)` and `time(p)` were refused ([q73](q73-small-valid-expressions.md)).

@@ -15,5 +15,4 @@ the latest stage back.
 
 **Tried.** Never restarting a worker that holds such rows changed nothing: this one held none.
 
-**Second try.** 112,000 new seeds of the simulator. One ended in 40001 after one strike beside poison: [r12](r12-a-restart-beside-
-one-fault.md).
+**Second try.** 112,000 new seeds of the simulator. One ended in 40001 after one strike beside poison: [r12](r12-a-restart-beside-one-fault.md).
