@@ -38,7 +38,13 @@ Times are medians in milliseconds, with their ranges. A ratio is bold where the 
 | Worst, with `file_statistics = off` | 1.68, 1.35, 1.53 | 1.31, 1.36, 1.64 |
 
 The old program's two ratios above 1.5 are `13_wide_rows` under `too_small` (a25). **The new one's 1.64** is
-`03_correlation_across_a_join` under `too_large`. Each regret is of single timings, and this one was not looked into.
+`03_correlation_across_a_join` under `too_large`. Each regret is of single timings.
+
+**The 1.64 did not hold when it was repeated.** The last command ran again with `--queries 03 13 --repeats 7`, three times over, on a
+quiet machine of the same kind and with the engine of `40717ff6`. Under `too_large` with `file_statistics = off`, 03 had the regrets 1.06,
+1.01 and 1.00, and neither query was above 1.06 under either lie. Its 21 single timings took 119 to 182 ms, against 114 to 154 with true
+statistics. The slowest three were each the first of their seven: 182, 170 and 168 ms. The benchmark warms up only the cluster with true
+statistics, so a single repeat sets a cold run against a warm one. That is the likely cause, and it was not traced further.
 
 No difference was traced to a fix. Later commits were not timed. Nor was what is under [Not timed](#not-timed), zones (s38),
 loads of many files (f41, f42), `unnest` (c45) or windows over nested texts (c44).
@@ -176,7 +182,7 @@ a query through a view by about 1.5 ms. TPC-H and the freight joins did not chan
 | `COPY lineitem TO` Parquet | 948 (920 to 961) | 978 (976 to 987) | **1.03** |
 
 No difference was traced by experiment. A commit now waits for two more syncs (p16), and on SQLite each query for one (p29).
-The benchmarks have [false against true statistics](../benchmarks/README.md#regret-after-the-correctness-fixes), with faults too.
+The benchmarks have [false against true statistics](earlier-benchmarks.md#regret-after-the-correctness-fixes), with faults too.
 
 | Where | What changed, also after `d547798a` |
 |---|---|

@@ -45,7 +45,7 @@ showed three causes, none of which the model has.
 | Shares that a user did not need, or that an overestimate had claimed, were dropped. The even division fell behind the real cluster, and users paid for queries that had long ended. | `c2a93be`, `39936b4` |
 
 With those, and with [row groups skipped earlier](skipping.md), the same run had a p99 of **2.9**, and
-0.17 s for the short queries. [The benchmarks](../benchmarks/README.md) have the rest. We tried to tune this on a machine that
+0.17 s for the short queries. [The benchmarks](earlier-benchmarks.md) have the rest. We tried to tune this on a machine that
 was busy with builds. There the same code gave a capacity of 36 or 96 queries a second, and only the
 timelines were of any use.
 

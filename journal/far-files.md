@@ -34,7 +34,7 @@ So the suite as a whole meets the aim once footers and small tables have been se
 cold. Single queries miss it either way: a lookup of 17 ms takes 50, of which 30 are the listing.
 
 Fully optimized and on a quieter machine, the engine's own time is half as long and the waits are not,
-so [the ratios are worse](../benchmarks/README.md#other-figures): 1.41 warm and 2.17 cold.
+so [the ratios are worse](earlier-benchmarks.md#other-figures): 1.41 warm and 2.17 cold.
 
 - **Three tasks a slot**, in three waves and not five, so that a short stage is sent all at once and
   waits once. Only a slot's worth of them decode at a time, or they would all end together and then

@@ -6,7 +6,7 @@ scale 30. So we profiled whole suites, and took the costs in order of size.
 Unless a figure says otherwise it is the processor time of all of a cluster's processes: four workers
 of two slots, scale 10, old and new in turns, one run each, on a machine with a load of 50 to 170.
 Repeats of one query differed by up to a third there. The new side was built with less optimization
-than the old, which is against it. [The benchmarks](../benchmarks/README.md) have the clean times.
+than the old, which is against it. [The benchmarks](earlier-benchmarks.md) have the clean times.
 
 ```
 perf record -F 999 -p PIDS      # while each query of a suite runs once under EXPLAIN ANALYZE

@@ -10,7 +10,7 @@ hundredth or a thousandth of their rows.
 The machine had a load of 50 to 160 on 32 cores, and the same plan took up to twice the processor
 time from one run to the next. So we compared plans: `EXPLAIN ANALYZE` under each lie against the same
 with true statistics, on four workers of one core, with `file_statistics = off`. The figures below
-are from those plans, at scale 10 and for TPC-DS at scale 1. [The benchmarks](../benchmarks/README.md) have times.
+are from those plans, at scale 10 and for TPC-DS at scale 1. [The benchmarks](earlier-benchmarks.md) have times.
 
 ## Causes
 

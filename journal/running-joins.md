@@ -46,7 +46,7 @@ another count.
 
 A table that is wrongly believed huge is the probe side, waits, and is counted last. Worst processor time of
 any query over its time with true statistics, under five lies, at scale 5 and 8. These are single runs on a
-busy machine; [the benchmarks](../benchmarks/README.md#regret) have times.
+busy machine; [the benchmarks](earlier-benchmarks.md#regret) have times.
 
 | Design | TPC-H | Freight |
 |---|---|---|

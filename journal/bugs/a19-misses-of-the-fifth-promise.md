@@ -1,6 +1,6 @@
 # a19, L1: the listed misses of the fifth promise
 
-**How it showed.** [The benchmarks](../../benchmarks/README.md#regret) have 2.13 for TPC-DS 67, up to 1.77 for triangles without
+**How it showed.** [The benchmarks](../earlier-benchmarks.md#regret) have 2.13 for TPC-DS 67, up to 1.77 for triangles without
 statistics, and 3.09 and 2.07 for TPC-H 17 and 20 with neither samples nor footers. Those are regrets against the best plan known.
 The promise compares a query under false statistics with the same query under true ones.
 

@@ -1,6 +1,6 @@
 # a24, L2: with a worker paused, a short query can miss the fifth promise (open)
 
-**How it showed.** In [the whole run of `benchmarks.misestimates`](../../benchmarks/README.md), 15 of 180 queries were above 1.5 with a
+**How it showed.** In [the whole run of `benchmarks.misestimates`](../earlier-benchmarks.md#regret-after-the-correctness-fixes), 15 of 180 queries were above 1.5 with a
 worker paused, and three of them again on another seed: TPC-DS 18 (3.07), 30 (1.53) and 40 (1.76). All take 0.1 to 0.35 s. With no fault, or
 with a kill, none was.
 

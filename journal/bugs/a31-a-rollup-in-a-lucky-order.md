@@ -1,6 +1,6 @@
 # a31: TPC-DS 67 takes twice as long as with a plan that does not adapt (open)
 
-**How it showed.** [The benchmarks](../../benchmarks/README.md#regret) have a regret of 2.13, under any statistics. So the fifth promise
+**How it showed.** [The benchmarks](../earlier-benchmarks.md#regret) have a regret of 2.13, under any statistics. So the fifth promise
 [is kept](a19-misses-of-the-fifth-promise.md), but adapting makes this query slower.
 
 **Found by** the benchmarks. A review found that a19's test had dropped this comparison.
