@@ -26,19 +26,16 @@ use crate::algebra::{
     columns, extend, filter, map_inputs, mentions, named, project, reads_only, replace, take, union,
 };
 use crate::barrier::hidden_view;
+use crate::effects::is_fallible;
 use crate::functions::{Attempt, CHECKED, FIRST_PRESENT};
 use crate::with::computed_once;
 
 /// Whether some row of its input can make an expression raise an error.
-pub type CanFail = fn(&Expr, &DFSchema) -> bool;
+type CanFail = fn(&Expr, &DFSchema) -> bool;
 
 /// `plan` is optimized. If it will be run as it is, with all its columns, it `keeps_unused` ones.
-pub fn defer_errors(
-    plan: LogicalPlan,
-    can_fail: CanFail,
-    keeps_unused: bool,
-) -> Result<LogicalPlan> {
-    let mut deferral = Deferral { can_fail, keeps_unused, names_given: 0 };
+pub fn defer_errors(plan: LogicalPlan, keeps_unused: bool) -> Result<LogicalPlan> {
+    let mut deferral = Deferral { can_fail: is_fallible, keeps_unused, names_given: 0 };
     let place = Place { is_ordered: true, ..Place::default() };
     crate::limits::with_deep_stack(|| deferral.settled(plan, &place))
 }

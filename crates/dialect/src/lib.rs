@@ -19,6 +19,7 @@ pub mod barrier;
 mod bind;
 mod collecting;
 mod deferral;
+pub mod effects;
 mod empty;
 mod error;
 mod functions;

@@ -2,7 +2,6 @@
 
 pub mod cast;
 pub mod compile;
-pub mod effects;
 pub mod file_types;
 pub mod generator;
 pub mod print;

@@ -38,7 +38,6 @@ use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Projection, Recursiv
 use itertools::Itertools;
 use pivotwell_dialect::barrier::{conceal_for, hidden_view, leaks_if_reordered, outline};
 use pivotwell_dialect::{defer_errors, to_error};
-use pivotwell_executor::effects::is_fallible;
 use pivotwell_planner::query::{Filing, Query, Relation};
 use pivotwell_protocol::{ColumnId, Rows, TableId, Target, Value};
 use pivotwell_visit::TreeNode;
@@ -81,7 +80,7 @@ pub async fn lower(
     state: &SessionState,
 ) -> pivotwell_protocol::Result<Lowered> {
     let lowered = async {
-        let safe = defer_errors(plan.clone(), is_fallible, false)?;
+        let safe = defer_errors(plan.clone(), false)?;
         let (read, listed) =
             tokio::try_join!(snapshot::take_all(&safe, state), listings::take_all(&safe))?;
         Lowering::new(plan, &safe, state, read, listed)?.finish(&safe, plan.schema())

@@ -133,7 +133,7 @@ fn has_join(plan: &LogicalPlan) -> bool {
 
 /// A tree of joins, as the union of copies in none of which a key can fail. `None` if it has no such key,
 /// or if it is more than joins of tables, which is too dear to start twice unless its rows are hidden.
-pub fn split_keys(
+pub(super) fn split_keys(
     tree: &LogicalPlan,
     can_fail: CanFail,
     is_hidden: bool,

@@ -37,6 +37,7 @@ use datafusion::physical_plan::{
 use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use pivotwell_dialect::effects::is_fallible;
 use pivotwell_dialect::{Attempt, defer_errors, field_has_spellings};
 use pivotwell_protocol::ColumnId;
 use pivotwell_runtime::exec::Exec;
@@ -46,7 +47,6 @@ use self::unseen::Seen;
 use super::project::ProjectExec;
 use super::window::append_calls;
 use super::{Plan, Thrift};
-use crate::effects::is_fallible;
 use crate::program::enclose;
 
 pub async fn run_locally(
@@ -55,7 +55,7 @@ pub async fn run_locally(
 ) -> Result<SendableRecordBatchStream> {
     state.config_mut().options_mut().execution.target_partitions = 1;
     let state = SessionStateBuilder::from(state).with_physical_optimizer_rules(Vec::new()).build();
-    let plan = defer_errors(plan, is_fallible, true)?.transform_up(with_plain_operands)?.data;
+    let plan = defer_errors(plan, true)?.transform_up(with_plain_operands)?.data;
     let plan =
         plan.transform_up(|node| isolate(with_our_kernels(node)?).map(Transformed::yes))?.data;
     let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(Isolator)]);

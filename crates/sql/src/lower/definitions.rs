@@ -14,7 +14,7 @@ use pivotwell_protocol::{ColumnId, ExprId, TableId, TableSample, Value, ZoneKey}
 use super::spans;
 use super::wording::as_written;
 use crate::selectivity::{Estimator, Profile};
-use pivotwell_executor::effects;
+use pivotwell_dialect::effects;
 use pivotwell_executor::program::{self, Program};
 
 /// Names and texts are for people, and a name may be quoted in many texts.

@@ -12,8 +12,8 @@ use datafusion::logical_expr::{Case, Expr, binary_expr, cast, try_cast};
 use datafusion::sql::sqlparser::ast::{self, Ident};
 use datafusion::sql::unparser::Unparser;
 use datafusion::sql::unparser::dialect::CustomDialect;
+use pivotwell_dialect::effects::checked_operation;
 use pivotwell_dialect::{Attempt, as_cast};
-use pivotwell_executor::effects::checked_operation;
 use pivotwell_visit::{TreeNode, visit_expressions_mut};
 
 /// To a reader, each of these is its first argument.

@@ -7,7 +7,7 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{BinaryExpr, Case, Cast, Expr, Operator, TryCast};
 use pivotwell_catalog::Statistics;
 use pivotwell_dialect::Attempt;
-pub(super) use pivotwell_executor::effects::checked_operation;
+pub(super) use pivotwell_dialect::effects::checked_operation;
 use pivotwell_planner::query::Column;
 use pivotwell_protocol::ColumnId;
 

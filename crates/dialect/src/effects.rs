@@ -3,7 +3,7 @@
 //! Both are decided from lists of what is known to be harmless, so a new function is assumed to
 //! do the worse.
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use datafusion::arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::WindowFunction;
@@ -12,13 +12,14 @@ use datafusion::logical_expr::{
 };
 use pivotwell_visit::TreeNode;
 
-use pivotwell_dialect::Attempt;
+use crate::aggregates::is_exact_aggregate;
+use crate::functions::{Attempt, as_cast, is_plain_numeric, operator_of};
 
 /// The operands and the operator of a call that stands for arithmetic.
 pub fn checked_operation(expr: &Expr) -> Option<(&Expr, Operator, &Expr)> {
     let Expr::ScalarFunction(call) = expr else { return None };
     let [left, right, ..] = &call.args[..] else { return None };
-    Some((left, pivotwell_dialect::operator_of(&call.func)?, right))
+    Some((left, operator_of(&call.func)?, right))
 }
 
 /// DataFusion's aggregates whose result is the same in whatever order the rows come.
@@ -140,7 +141,7 @@ pub fn is_volatile(expr: &Expr) -> bool {
 }
 
 fn is_orderless(aggregate: &str) -> bool {
-    ORDERLESS_AGGREGATES.contains(&aggregate) || pivotwell_dialect::is_exact_aggregate(aggregate)
+    ORDERLESS_AGGREGATES.contains(&aggregate) || is_exact_aggregate(aggregate)
 }
 
 fn sees_order_of_ties(call: &WindowFunction) -> bool {
@@ -168,7 +169,7 @@ pub fn is_fallible(expr: &Expr, input: &DFSchema) -> bool {
 }
 
 fn can_raise(node: &Expr, input: &DFSchema) -> Result<bool> {
-    if let Some((value, to)) = pivotwell_dialect::as_cast(node) {
+    if let Some((value, to)) = as_cast(node) {
         return Ok(!always_casts(&value.get_type(input)?, &to));
     }
     Ok(match node {
@@ -235,7 +236,7 @@ fn always_casts(from: &DataType, to: &DataType) -> bool {
         _ if from == to => true,
         (T::Null, _) => true,
         (T::Dictionary(_, values), _) => always_casts(values, to),
-        _ if pivotwell_dialect::is_plain_numeric(to) => from.is_integer() || from.is_decimal(),
+        _ if is_plain_numeric(to) => from.is_integer() || from.is_decimal(),
         (_, T::Utf8 | T::LargeUtf8 | T::Utf8View) => {
             from.is_string() || from.is_numeric() || *from == T::Boolean
         }
