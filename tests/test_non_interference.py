@@ -235,3 +235,90 @@ def test_no_form_of_query_meets_a_hidden_row(cluster, view):
     errors = {sql: it for sql, it in zip(asked, answers, strict=False) if it[2:3].isdigit()}
     assert {sql: it for sql, it in errors.items() if "0A000" not in it} == {}
     assert len(errors) < len(asked) // 10
+
+
+#: The hidden row on which a view fails has the id 2 in one world, and 200,000 in the other. Its
+#: name goes with its id. The table is large enough for runtime filters, and for several slices.
+FAILING_TABLES = """
+    CREATE OR REPLACE TABLE people AS SELECT i id, 'n' || i AS name, i % 3 team,
+        CASE i WHEN {bad} THEN 0 ELSE 1 END AS zero, CASE i WHEN {bad} THEN 'n/a' ELSE '1' END code,
+        CASE i WHEN {bad} THEN 1e300 ELSE 1 END::float8 AS huge
+    FROM generate_series(1, 200000) g(i);
+    CREATE OR REPLACE TABLE shown AS SELECT 1 AS team;
+    CREATE OR REPLACE TABLE twice AS SELECT 1 AS team FROM generate_series(1, 2)
+"""
+#: Each is 1 for all rows but that one.
+FAILING = ["1 / zero", "code::int", "(huge * huge)::int", "CASE WHEN huge * huge > 0 THEN 1 END"]
+#: Each has `id`, `name` and `team` of all people, and computes the failing `f` on the way.
+INNER = [
+    "SELECT * FROM people WHERE {f} = 1",
+    "SELECT * FROM people WHERE {f} <> random() + 1",
+    "SELECT id, name, team FROM people GROUP BY ROLLUP ((id, name, team, {f})) HAVING id > 0",
+    "SELECT id, name, team FROM people GROUP BY 1, 2, 3 HAVING sum({f}) = 1",
+    """SELECT s.* FROM (SELECT id, name, team, sum({f}) AS k FROM people GROUP BY 1, 2, 3) s
+        JOIN shown b ON s.k = b.team""",
+    "SELECT p.* FROM people p JOIN shown b ON {f} = b.team",
+    """SELECT p.* FROM people p LEFT JOIN (SELECT id AS n, {f} AS k FROM people) b
+        ON p.id = b.n AND p.team = b.k""",
+    """WITH RECURSIVE r AS (SELECT id, name, team, {f} AS x FROM people
+        UNION ALL SELECT * FROM r WHERE x > 1) SELECT * FROM r""",
+    "SELECT id + 0 * {f} AS id, name, team FROM people",
+    "SELECT id, name || repeat('', {f}) AS name, team FROM people",
+    "SELECT id, name || repeat('', {f} + random()::int) AS name, team FROM people",
+    "SELECT id, name, team FROM people, unnest(ARRAY[{f}]) u(x) WHERE x = 1",
+    "SELECT * FROM people WHERE team < 9 + (SELECT team FROM twice) + {f}",
+    "SELECT * FROM people WHERE id NOT IN (SELECT -{f} FROM people)",
+]
+#: Each shows only team 1 of the relation `r`, and no row that fails.
+HIDING = [
+    "SELECT id, name FROM ({r}) r WHERE team = 1",
+    "SELECT id, name FROM ({r}) r JOIN shown USING (team)",
+    "SELECT id, name FROM ({r}) r JOIN shown s ON r.team = s.team AND r.id + random() > s.team - 1",
+    "SELECT id, name FROM ({r}) r WHERE team IN (SELECT team FROM shown) ORDER BY id",
+    "SELECT id, name FROM ({r}) r WHERE team + 0 = 1 ORDER BY id LIMIT 60000",
+]
+#: A row whose hiding condition fails is neither shown nor dropped, whatever the rest of the view.
+UNDECIDED = [
+    "SELECT id, name FROM people WHERE team * {f} = 1",
+    "SELECT id, name FROM people WHERE team * {f} = 1 ORDER BY id LIMIT 70000",
+    "SELECT id, name FROM people JOIN shown ON people.team * {f} = shown.team",
+]
+SEARCHES = [
+    "SELECT count(name) FROM v",
+    "SELECT count(name) FROM v WHERE id < 100",
+    "SELECT count(name) FROM v WHERE id > 100",
+    "SELECT count(id) FROM v WHERE name = 'n2'",
+    "SELECT count(id) FROM v WHERE name = 'n2' AND id = 2",
+    "SELECT count(name) FROM v JOIN (VALUES (1::bigint), (2)) k(id) USING (id)",
+    "SELECT count(name) FROM v WHERE id IN (SELECT i FROM generate_series(1, 9) g(i))",
+    "SELECT count(name) FROM v JOIN (VALUES (2)) k(n) ON v.id = 4 / k.n",
+    "SELECT (SELECT count(name) FROM v WHERE id = n) FROM (VALUES (2)) k(n)",
+    "SELECT count(name) FROM (SELECT * FROM v LIMIT 5) s",
+    "SELECT name IS NULL FROM v LIMIT 1",
+    "SELECT * FROM v ORDER BY id LIMIT 2",
+]
+
+
+def failing_views() -> list[str]:
+    """Each inner query twice, and each other view once."""
+    dice = random.Random(0)
+    views = [hiding.replace("{r}", inner) for inner in INNER for hiding in dice.sample(HIDING, 2)]
+    return [view.format(f=f"({dice.choice(FAILING)})") for view in views + UNDECIDED]
+
+
+@pytest.mark.parametrize("part", range(4))
+def test_a_reader_cannot_choose_the_hidden_rows_on_which_a_view_fails(cluster, part):
+    views, worlds = failing_views()[part::4], []
+    with (
+        cluster.connect(user="root", password="root") as root,
+        cluster.connect(user="ada", password="ada") as ada,
+    ):
+        for bad in (2, 200000):
+            root.execute("DROP VIEW IF EXISTS v")
+            root.execute(FAILING_TABLES.format(bad=bad))
+            worlds.append({})
+            for view in views:
+                root.execute(f"CREATE OR REPLACE VIEW v AS {view}; GRANT SELECT ON v TO ada")
+                worlds[-1] |= {(view, sql): seen(ada, sql) for sql in SEARCHES}
+    assert [(*asked, it) for asked, it in worlds[0].items() if worlds[1][asked] != it] == []
+    assert {it[2:4] for it in worlds[0].values() if it[2:3].isdigit()} <= {"21", "22"}

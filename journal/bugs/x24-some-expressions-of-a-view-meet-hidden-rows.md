@@ -1,4 +1,4 @@
-# x24, L24: some of a view's own expressions can still fail on a hidden row (open)
+# x24, L24: some of a view's own expressions can still fail on a hidden row (the leak is closed)
 
 **How it showed.** As in [x21](x21-a-views-own-expression-fails.md), the reader gets `22012` for a row of another department, and no value. That
 happens if the view's author has written a failing expression in an aggregate whose result is then a join's key, as a key of
@@ -6,8 +6,14 @@ grouping sets or of the limit that hides the row, in a recursion, or beside a vo
 
 **Cause.** [An error travels with its row](../deferred-errors.md) only where the row can travel without the value.
 
-**Tests.** `test_x24_…` in `tests/bugs/test_limits.py`, expected to fail.
+**Tests.** `tests/test_non_interference.py` and `tests/test_failing_views.py`. `test_x24_…` in `tests/bugs/test_limits.py` expects the needless error.
 
 **Tried.** x21 was the attempt, in two rounds, and [x26](x26-more-of-a-views-expressions-meet-hidden-rows.md) a third. A row without its key finds no partner, so each such
 key costs a copy of the joins, and a copy of a volatile call would draw again. Which rows a limit keeps depends on every key of its order.
-Eight copies for keys made some views hundreds of times slower, and were taken out. The reader cannot add such an expression, or choose what it computes.
+Eight copies for keys made some views hundreds of times slower, and were taken out.
+
+**It did leak values.** The reader's conditions chose the rows that the expression met, which allowed a search.
+
+**Fix.** Such a view is [computed apart](../isolated-views.md), so it fails for every query or for none.
+
+**Still open.** The error itself is needless. PostgreSQL raises it too, where its plan meets that row.

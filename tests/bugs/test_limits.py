@@ -433,7 +433,10 @@ def test_x26_hidden_rows_whose_third_key_fails_are_not_multiplied(tmp_path):
         assert ada.execute("SELECT count(*) FROM v").fetchall() == [(33333,)]
 
 
-@known_issue("a few kinds of a view's own expressions can still fail on a row that it hides")
+@known_issue(
+    "a few kinds of a view's own expressions fail needlessly on a row that it hides",
+    fails_with="DivisionByZero 22012",
+)
 @pytest.mark.parametrize(
     "view",
     [

@@ -5,7 +5,11 @@
 //! reader's is evaluated below the barrier, where the hidden rows still are. *Leakproof* ones are,
 //! since they have a value for every row, and they are what skips files and finds keys.
 //!
+//! A view whose own expressions can fail on a hidden row gets none of them: see [`isolation`].
+//!
 //! The barrier is an alias with a name that no statement can write.
+
+pub(crate) mod isolation;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::DFSchema;

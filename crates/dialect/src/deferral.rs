@@ -19,14 +19,15 @@ use std::sync::Arc;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction_owned;
-use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Union, lit, when};
+use datafusion::logical_expr::{Expr, LogicalPlan, Projection, SubqueryAlias, Union, lit, when};
 use pivotwell_visit::PlanWalks;
 
 use crate::algebra::{
     columns, extend, filter, map_inputs, mentions, named, project, reads_only, replace, take, union,
 };
 use crate::barrier::hidden_view;
-use crate::effects::is_fallible;
+use crate::barrier::isolation::is_isolated;
+use crate::effects::{can_ever_fail, is_fallible};
 use crate::functions::{Attempt, CHECKED, FIRST_PRESENT};
 use crate::with::computed_once;
 
@@ -38,6 +39,16 @@ pub fn defer_errors(plan: LogicalPlan, keeps_unused: bool) -> Result<LogicalPlan
     let mut deferral = Deferral { can_fail: is_fallible, keeps_unused, names_given: 0 };
     let place = Place { is_ordered: true, ..Place::default() };
     crate::limits::with_deep_stack(|| deferral.settled(plan, &place))
+}
+
+/// The same for a view that hides rows, as if nothing read its values. Also returns the positions of the
+/// columns whose values can be errors.
+pub(crate) fn defer_in_view(view: LogicalPlan) -> Result<(LogicalPlan, Vec<usize>)> {
+    let mut deferral = Deferral { can_fail: can_ever_fail, keeps_unused: false, names_given: 0 };
+    let own = columns(view.schema());
+    let deferred = deferral.node(view, &Place { is_ordered: true, ..Place::of_whole_view() })?;
+    let fallible = (0..own.len()).filter(|&at| deferred.error_of(&own[at]).is_some()).collect();
+    Ok((deferred.plan, fallible))
 }
 
 struct Deferral {
@@ -66,6 +77,11 @@ struct Place {
 }
 
 impl Place {
+    /// Of the top of a view that hides rows, whatever its reader does with them.
+    fn of_whole_view() -> Self {
+        Self { is_hidden: true, defers_values: true, used: Some(HashSet::new()), ..Self::default() }
+    }
+
     /// Of an input from which no error comes up.
     fn anew(&self) -> Self {
         Self { is_hidden: self.is_hidden, is_split: self.is_split, ..Self::default() }
@@ -172,13 +188,18 @@ impl Deferral {
             return self.node(split, &Place { is_split: true, ..place.clone() });
         }
         match plan {
+            LogicalPlan::SubqueryAlias(mark) if is_isolated(&plan) => self.isolated(mark),
             _ if computed_once(&plan).is_some() => {
                 self.closed(plan, &Place { is_split: false, ..place.anew() })
             }
-            _ if hidden_view(&plan).is_some() && !place.is_hidden => self.closed(
-                plan,
-                &Place { is_hidden: true, is_ordered: place.is_ordered, ..place.anew() },
-            ),
+            _ if hidden_view(&plan).is_some() && !place.is_hidden => {
+                let inside =
+                    Place { is_hidden: true, is_ordered: place.is_ordered, ..place.anew() };
+                let outside = std::mem::replace(&mut self.can_fail, can_ever_fail);
+                let view = self.closed(plan, &inside);
+                self.can_fail = outside;
+                view
+            }
             LogicalPlan::Projection(node) => self.projection(node, place),
             LogicalPlan::Filter(ref node) => {
                 let below = place.reading(&plan).below_test();
@@ -213,6 +234,20 @@ impl Deferral {
             LogicalPlan::Unnest(node) => self.unnest(node, place),
             _ => self.closed(plan, &place.anew()),
         }
+    }
+
+    /// An isolated view stores the errors of its values, so that only the rows that are read raise them.
+    fn isolated(&mut self, mark: SubqueryAlias) -> Result<Deferred> {
+        let view = self.node(take(mark.input), &Place::of_whole_view())?;
+        let own = view.plan.schema().clone();
+        let marked = SubqueryAlias::try_new(Arc::new(view.plan), mark.alias)?;
+        let outside = |column: &Column| -> Result<Column> {
+            Ok(marked.schema.qualified_field(own.index_of_column(column)?).into())
+        };
+        let values =
+            view.values.iter().map(|(value, error)| Ok((outside(value)?, outside(error)?)));
+        let values = values.collect::<Result<_>>()?;
+        Ok(Deferred { plan: LogicalPlan::SubqueryAlias(marked), values, rows: vec![] })
     }
 
     /// A node through which no error passes.

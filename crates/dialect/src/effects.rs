@@ -12,7 +12,7 @@ use datafusion::logical_expr::{
 };
 use pivotwell_visit::TreeNode;
 
-use crate::aggregates::is_exact_aggregate;
+use crate::aggregates::{MAX_FLOAT, MIN_FLOAT, is_exact_aggregate};
 use crate::functions::{Attempt, as_cast, is_plain_numeric, operator_of};
 
 /// The operands and the operator of a call that stands for arithmetic.
@@ -158,10 +158,33 @@ fn sees_order_of_ties(call: &WindowFunction) -> bool {
 /// Whether some row can make the expression raise an error. An option that is wrong for every row
 /// does not count.
 pub fn is_fallible(expr: &Expr, input: &DFSchema) -> bool {
+    has_unattempted(expr, |node| can_raise(node, input))
+}
+
+/// Like [`is_fallible`], but counts the errors that are too rare to be worth a slower plan. They are
+/// worth it in a view that hides rows, where an error tells of the row.
+pub fn can_ever_fail(expr: &Expr, input: &DFSchema) -> bool {
+    has_unattempted(expr, |node| Ok(can_raise(node, input)? || rarely_raises(node, input)?))
+}
+
+fn rarely_raises(node: &Expr, input: &DFSchema) -> Result<bool> {
+    Ok(match node {
+        _ if checked_operation(node).is_some() => true,
+        Expr::Like(like) => !is_literal(&like.pattern),
+        Expr::AggregateFunction(call) => {
+            let only_picks = ["min", "max", MIN_FLOAT.name(), MAX_FLOAT.name()];
+            !only_picks.contains(&call.func.name()) && node.get_type(input)?.is_floating()
+        }
+        _ => false,
+    })
+}
+
+/// Whether a part outside every [`Attempt`] passes the test, or cannot be tested.
+fn has_unattempted(expr: &Expr, test: impl Fn(&Expr) -> Result<bool>) -> bool {
     let search = expr.apply(|node| {
         Ok(match Attempt::of(node) {
             Some(_) => TreeNodeRecursion::Jump,
-            None if can_raise(node, input)? => TreeNodeRecursion::Stop,
+            None if test(node)? => TreeNodeRecursion::Stop,
             None => TreeNodeRecursion::Continue,
         })
     });

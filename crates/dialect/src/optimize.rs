@@ -1,11 +1,15 @@
 //! From a plan as written to one that can be lowered. Each pass runs once.
 
+use std::collections::HashSet;
+
+use datafusion::common::Column;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use pivotwell_protocol::Result;
 use pivotwell_visit::PlanWalks;
 
+use crate::barrier::isolation::isolate_views;
 use crate::barrier::{conceal, hidden_view};
 use crate::limits::{check_plan, with_deep_stack};
 use crate::local_time::{times_of, zone_of};
@@ -58,6 +62,14 @@ pub fn parameter_types(state: &SessionState, plan: LogicalPlan) -> typing::Param
 fn run_passes(state: &SessionState, plan: LogicalPlan, shows_zeros: bool) -> Result<LogicalPlan> {
     let simplifier =
         Simplifier::new(state.config_options().clone(), zone_of(state), times_of(state));
+    let finish = |plan, fallible_columns: &HashSet<Column>| {
+        pushdown::push_down(plan, &simplifier, fallible_columns)
+            .and_then(picking::pick_in_aggregates)
+            .and_then(collecting::sort_afterwards)
+            .and_then(grouping::improve)
+            .and_then(guards::guard_filtered)
+            .and_then(grouping::replace_stock_calls)
+    };
     let plan = with_deep_stack(|| {
         typing::resolve(plan, &simplifier, shows_zeros)
             .and_then(typing::keep_order)
@@ -65,12 +77,8 @@ fn run_passes(state: &SessionState, plan: LogicalPlan, shows_zeros: bool) -> Res
             .and_then(subquery::unnest)
             .and_then(|plan| check_plan(&plan).map(|()| plan))
             .and_then(|plan| simplifier.plan(plan))
-            .and_then(|plan| pushdown::push_down(plan, &simplifier))
-            .and_then(picking::pick_in_aggregates)
-            .and_then(collecting::sort_afterwards)
-            .and_then(grouping::improve)
-            .and_then(guards::guard_filtered)
-            .and_then(grouping::replace_stock_calls)
+            .and_then(|plan| isolate_views(plan, &|view| finish(view, &HashSet::new())))
+            .and_then(|(plan, fallible_columns)| finish(plan, &fallible_columns))
     });
     plan.map_err(to_error)
 }

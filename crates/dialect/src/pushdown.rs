@@ -8,7 +8,7 @@ mod predicate;
 
 use std::collections::HashSet;
 
-use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{
     EmptyRelation, Expr, FetchType, LogicalPlan, Projection, SkipType, Sort,
     TableProviderFilterPushDown, TableScan,
@@ -20,12 +20,18 @@ use crate::barrier::{hidden_view, is_leakproof};
 use crate::simplify::Simplifier;
 use crate::with::computed_once;
 
-pub fn push_down(plan: LogicalPlan, simplifier: &Simplifier) -> Result<LogicalPlan> {
-    Pushdown { simplifier, is_hidden: false }.push(plan, vec![])
+pub fn push_down(
+    plan: LogicalPlan,
+    simplifier: &Simplifier,
+    fallible_columns: &HashSet<Column>,
+) -> Result<LogicalPlan> {
+    Pushdown { simplifier, fallible_columns, is_hidden: false }.push(plan, vec![])
 }
 
 struct Pushdown<'a> {
     simplifier: &'a Simplifier,
+    /// The columns of barriers whose values can be errors.
+    fallible_columns: &'a HashSet<Column>,
     /// The node at hand is below a barrier.
     is_hidden: bool,
 }
@@ -60,11 +66,7 @@ impl Pushdown<'_> {
                 self.split(LogicalPlan::Limit(node), vec![], conjuncts)
             }
             _ if computed_once(&plan).is_some() => self.split(plan, vec![], conjuncts),
-            _ if hidden_view(&plan).is_some() && !self.is_hidden => {
-                let (below, above) =
-                    conjuncts.into_iter().partition(|it| is_leakproof(it, plan.schema()));
-                Ok(filter(Self { is_hidden: true, ..*self }.push(plan, below)?, above))
-            }
+            _ if hidden_view(&plan).is_some() && !self.is_hidden => self.barrier(plan, conjuncts),
             LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
                 let schema = plan.schema().clone();
                 map_inputs(plan, |input| {
@@ -87,6 +89,24 @@ impl Pushdown<'_> {
                 self.split(plan, below, above)
             }
         }
+    }
+
+    /// Only leakproof conjuncts enter. One that reads a column whose value can be an error stays at the
+    /// top of the view, since it would raise that error for a row that the view has yet to drop.
+    fn barrier(&self, plan: LogicalPlan, conjuncts: Vec<Expr>) -> Result<LogicalPlan> {
+        let schema = plan.schema().clone();
+        let (inside, above): (Vec<_>, _) =
+            conjuncts.into_iter().partition(|it| is_leakproof(it, &schema));
+        let (on_top, below): (Vec<_>, Vec<_>) = inside.into_iter().partition(|it| {
+            it.column_refs().into_iter().any(|column| self.fallible_columns.contains(column))
+        });
+        let view = map_inputs(plan, |view| {
+            let own = columns(view.schema());
+            let renamed = |conjuncts: &[Expr]| inline_all(conjuncts.to_vec(), &schema, &own);
+            let view = Self { is_hidden: true, ..*self }.push(view, renamed(&below)?)?;
+            Ok(filter(view, renamed(&on_top)?))
+        })?;
+        Ok(filter(view, above))
     }
 
     /// Below a barrier, a predicate does not carry down with it the view's own expressions that can

@@ -161,7 +161,8 @@ pub fn materialized(plan: LogicalPlan, name: &str) -> Result<LogicalPlan> {
     }
 }
 
-fn marked(plan: LogicalPlan, name: &str) -> Result<LogicalPlan> {
+/// `plan`, as a query that is computed once under this name.
+pub fn marked(plan: LogicalPlan, name: &str) -> Result<LogicalPlan> {
     let names = plan.schema().columns();
     // An alias gives all columns one qualifier, under which their own names could clash.
     let values = columns(plan.schema()).into_iter().enumerate();

@@ -129,7 +129,8 @@ impl Lowering {
         listings: listings::Listings,
     ) -> Result<Self> {
         let (mut definitions, outline) = (Definitions::new(state.task_ctx()), outline(optimized));
-        definitions.is_fenced = outline.is_some() && leaks_if_reordered(optimized);
+        definitions.hides_rows = outline.is_some();
+        definitions.is_fenced = definitions.hides_rows && leaks_if_reordered(optimized);
         Ok(Self {
             definitions,
             outline,

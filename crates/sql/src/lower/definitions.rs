@@ -27,6 +27,8 @@ pub(super) struct Definitions {
     pub exprs: Vec<query::Expr>,
     pub tables: Vec<query::Table>,
     pub estimator: Estimator,
+    /// The query reads a view that hides rows.
+    pub hides_rows: bool,
     /// The query has an expression that must not meet the rows that a view hides.
     pub is_fenced: bool,
     /// For each column, whether its name is only the text of what computes it.
@@ -42,6 +44,7 @@ impl Definitions {
             exprs: Vec::new(),
             tables: Vec::new(),
             estimator: Estimator::default(),
+            hides_rows: false,
             is_fenced: false,
             unnamed: Vec::new(),
             functions,
@@ -186,6 +189,7 @@ impl Definitions {
             confines: None,
             volatile: effects::is_volatile(expr),
             fallible: effects::is_fallible(expr, &schema)
+                || self.hides_rows && effects::can_ever_fail(expr, &schema)
                 || self.is_fenced && !is_leakproof(expr, &schema),
         });
         Ok((id, input))

@@ -1,0 +1,104 @@
+//! Computes a view apart from its reader's query, if it can fail on a row that it does not show.
+//!
+//! The [deferral](crate::deferral) of errors spares most hidden rows, but not all: a row on which the
+//! hiding condition itself fails is neither shown nor dropped, and no error travels through a recursion
+//! or past a volatile call. If the reader's conditions, join keys or limit chose the rows that such an
+//! expression meets, the presence of the error would let the reader search for the values of that row.
+//!
+//! So such a view is [computed once](crate::with), whole, and the reader's query reads the stored rows.
+//! It then fails for every query that reads it, or for none.
+
+use std::collections::HashSet;
+
+use datafusion::common::tree_node::TreeNodeRecursion::{Continue, Stop};
+use datafusion::common::{Column, Result};
+use datafusion::logical_expr::LogicalPlan;
+use pivotwell_visit::PlanWalks;
+
+use super::hidden_view;
+use crate::algebra::{any_node, map_inputs};
+use crate::deferral::defer_in_view;
+use crate::effects::can_ever_fail;
+use crate::typing::{input_schema, keep_order_past_mark};
+use crate::with::{computed_once, draws, marked};
+
+/// Begins the name under which an isolated view is computed once.
+const ISOLATED: &str = "__isolated";
+
+/// Whether `plan` is the mark around an isolated view.
+pub fn is_isolated(plan: &LogicalPlan) -> bool {
+    computed_once(plan).is_some_and(|name| name.starts_with(ISOLATED))
+}
+
+/// Also returns the columns of barriers whose values can be errors. `finish` optimizes a view alone.
+pub fn isolate_views(
+    plan: LogicalPlan,
+    finish: &dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
+) -> Result<(LogicalPlan, HashSet<Column>)> {
+    if !super::has_barrier(&plan) {
+        return Ok((plan, HashSet::new()));
+    }
+    let mut isolation = Isolation { finish, isolated: vec![], fallible: HashSet::new() };
+    Ok((isolation.node(plan)?, isolation.fallible))
+}
+
+struct Isolation<'a> {
+    finish: &'a dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
+    /// The position of each is in the name of its mark.
+    isolated: Vec<LogicalPlan>,
+    fallible: HashSet<Column>,
+}
+
+impl Isolation<'_> {
+    #[recursive::recursive]
+    fn node(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        if hidden_view(&plan).is_none() {
+            return map_inputs(plan, |input| self.node(input));
+        }
+        if !any_node(&plan, can_fail) {
+            return Ok(plan);
+        }
+        let alone = (self.finish)(plan.clone())?;
+        let [view] = alone.inputs()[..] else { return Ok(plan) };
+        let (deferred, fallible) = defer_in_view(view.clone())?;
+        let names = plan.schema().columns();
+        self.fallible.extend(fallible.into_iter().map(|at| names[at].clone()));
+        match fails_on_unshown_rows(&deferred) {
+            true => map_inputs(plan, |view| self.isolate(view)),
+            false => Ok(plan),
+        }
+    }
+
+    /// Copies of one view share a result, unless each must draw its own random values.
+    fn isolate(&mut self, view: LogicalPlan) -> Result<LogicalPlan> {
+        let known = self.isolated.iter().position(|it| *it == view).filter(|_| !draws(&view));
+        let position = known.unwrap_or_else(|| {
+            self.isolated.push(view.clone());
+            self.isolated.len() - 1
+        });
+        map_inputs(marked(view, &format!("{ISOLATED}{position}"))?, keep_order_past_mark)
+    }
+}
+
+/// Whether an error can be raised at or below a node that drops rows.
+#[recursive::recursive]
+fn fails_on_unshown_rows(plan: &LogicalPlan) -> bool {
+    let keeps_all_rows = match plan {
+        LogicalPlan::Sort(sort) => sort.fetch.is_none(),
+        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => true,
+        LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) => true,
+        _ => false,
+    };
+    match keeps_all_rows {
+        true => plan.inputs().into_iter().any(fails_on_unshown_rows),
+        false => any_node(plan, can_fail),
+    }
+}
+
+fn can_fail(node: &LogicalPlan) -> bool {
+    let Ok(input) = input_schema(node) else { return true };
+    let search = node.apply_expressions_dyn(&mut |it| {
+        Ok(if can_ever_fail(it, &input) { Stop } else { Continue })
+    });
+    !matches!(search, Ok(Continue))
+}
