@@ -170,7 +170,6 @@ def test_x22_the_totals_do_not_tell_of_hidden_rows(tmp_path):
         assert total() != [(true,)]
 
 
-@known_issue("a query's time, and the totals in /metrics, tell how much a view hides", strict=False)
 def test_x23_the_metrics_do_not_tell_of_hidden_rows(tmp_path):
     """The view shows one row, however many are below it."""
     view = "SELECT count(*) > 0 AS some FROM (SELECT DISTINCT n FROM hidden) d"

@@ -70,11 +70,21 @@ impl Metrics {
         metrics
     }
 
-    pub fn query_ended(&self, state: &'static str, seconds: f64, totals: &Totals) {
+    /// The metrics need no login, so they leave out the work of a query whose view `hides_rows`.
+    pub fn query_ended(
+        &self,
+        state: &'static str,
+        seconds: f64,
+        totals: &Totals,
+        hides_rows: bool,
+    ) {
         self.queries_running.dec();
         self.queries.get_or_create(&[("state", state.into())]).inc();
         self.query_seconds.observe(seconds);
         self.rows_streamed.inc_by(totals.rows_streamed.0);
+        if hides_rows {
+            return;
+        }
         self.attempts_retried.inc_by(totals.attempts_retried);
         for (kind, bytes) in [
             ("shuffled", totals.bytes_shuffled),

@@ -251,6 +251,16 @@ impl Program {
         self.encoded.to_bytes()
     }
 
+    /// Notes whether the query reads a view that hides rows from its user.
+    pub fn set_hides_rows(&mut self, hides_rows: bool) {
+        self.encoded.hides_rows = hides_rows;
+    }
+
+    /// What [`Self::set_hides_rows`] noted in an encoded program.
+    pub fn hides_rows(bytes: &[u8]) -> bool {
+        postcard::take_from_bytes(bytes).is_ok_and(|(hides_rows, _)| hides_rows)
+    }
+
     /// A program that knows only its columns. It can be given a target, and be encoded again.
     pub fn unread(bytes: &[u8]) -> Result<Self> {
         let encoded = wire::Encoded::from_bytes(bytes)?;

@@ -146,7 +146,8 @@ impl Lowering {
 
     fn finish(mut self, plan: &LogicalPlan, result: &DFSchema) -> Result<Lowered> {
         let Node { relation: root, columns: output } = self.lower(plan)?;
-        let Definitions { program, columns, exprs, tables, .. } = self.definitions;
+        let Definitions { mut program, columns, exprs, tables, hides_rows, .. } = self.definitions;
+        program.set_hides_rows(hides_rows);
         let fields = result.fields().iter();
         let fields = fields.map(|field| field.as_ref().clone().with_nullable(true));
         let schema = SchemaRef::new(arrow::datatypes::Schema::new(fields.collect_vec()));

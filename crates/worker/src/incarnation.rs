@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 use futures::{FutureExt, Stream, StreamExt};
 use pivotwell_containment::Sandbox;
 use pivotwell_executor::compile::Progress;
+use pivotwell_executor::program::Program;
 use pivotwell_protocol::{
     AttemptId, Error, ExchangeId, Failure, Finished, Heartbeat, Manifest, Order, Owners, Pace,
     QueryId, Report, Result, SqlState, StageId, Task, Term, Usage,
@@ -77,6 +78,7 @@ struct Incarnation {
 struct Query {
     term: Term,
     recoverable: bool,
+    hides_rows: bool,
     open: Arc<OpenQuery>,
     manifests: Arc<HashMap<ExchangeId, Arc<Manifest>>>,
     closed: CancellationToken,
@@ -95,6 +97,7 @@ struct Running {
     query: QueryId,
     attempt: AttemptId,
     stage: StageId,
+    hides_rows: bool,
     progress: Arc<Progress>,
     cancelled: CancellationToken,
     sandbox: Arc<Sandbox>,
@@ -192,10 +195,11 @@ impl Incarnation {
         if recoverable && let Some(refusal) = self.node.terms.open(term, owners, closed.clone()) {
             return self.send(refusal);
         }
+        let hides_rows = Program::hides_rows(&program);
         let (open, manifests) =
             (Arc::new(OpenQuery::new(program, user, &self.node)), Arc::default());
         let traffic = self.node.peers.traffic.open(term.query);
-        let query = Query { term, recoverable, open, manifests, closed, traffic };
+        let query = Query { term, recoverable, hides_rows, open, manifests, closed, traffic };
         let earlier = self.queries.insert(term.query, query);
         if let Some(earlier) = earlier {
             self.node.tidy(move |_| drop(earlier));
@@ -256,9 +260,10 @@ impl Incarnation {
         };
         let handle = self.attempts.spawn(work.run(self.node.clone(), query.closed.clone()));
         self.node.attempts_running.fetch_add(1, Relaxed);
+        let hides_rows = query.hides_rows;
         self.running.insert(
             handle.id(),
-            Running { query: id, attempt, stage, progress, cancelled, sandbox },
+            Running { query: id, attempt, stage, hides_rows, progress, cancelled, sandbox },
         );
         Ok(())
     }
@@ -279,13 +284,13 @@ impl Incarnation {
             ended.unwrap_or_else(|lost| (lost.id(), Err(Failure::Query(Error::internal(lost)))));
         let Some(running) = self.running.remove(&id) else { return Ok(()) };
         let usage = self.queries.get(&running.query).map(|query| query.usage([&running]));
-        let Running { query, attempt, cancelled, .. } = running;
+        let Running { query, attempt, hides_rows, cancelled, .. } = running;
         self.node.attempts_running.fetch_sub(1, Relaxed);
         if cancelled.is_cancelled() && !matches!(outcome, Err(Failure::Fatal(_))) {
             self.node.tidy(move |store| store.discard_attempt(query, attempt));
             outcome = Err(Failure::Cancelled);
         }
-        self.node.metrics.attempt_ended(query, attempt, &outcome);
+        self.node.metrics.attempt_ended(query, attempt, &outcome, hides_rows);
         self.send(Report::Ended {
             query,
             attempt,

@@ -25,15 +25,21 @@ pub struct Metrics {
 }
 
 impl Metrics {
+    /// The metrics need no login, so they count only the time and the failures of a query whose view
+    /// `hides_rows`.
     pub fn attempt_ended(
         &self,
         query: QueryId,
         attempt: AttemptId,
         outcome: &Result<Finished, Failure>,
+        hides_rows: bool,
     ) {
         let name = match outcome {
             Ok(Finished { counts, .. }) => {
                 self.busy_seconds.inc_by(counts.busy.as_secs_f64());
+                if hides_rows {
+                    return;
+                }
                 let kinds = ["shuffled", "broadcast", "spilled"].into_iter();
                 for (kind, bytes) in kinds.zip([counts.shuffled, counts.broadcast, counts.spilled])
                 {
@@ -41,6 +47,7 @@ impl Metrics {
                 }
                 "finished"
             }
+            Err(Failure::Cancelled) if hides_rows => return,
             Err(Failure::Cancelled) => "cancelled",
             Err(failure) => {
                 tracing::warn!(%query, %attempt, %failure, "an attempt failed");

@@ -1,6 +1,7 @@
 //! The one thread that steps the scheduler and carries out its actions, in order.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
@@ -267,7 +268,9 @@ impl Actor {
         let Some(client) = self.clients.get_mut(&query) else { return };
         for (_, Adaptation { version, kind, reason, .. }) in &save.pivots {
             tracing::info!(%query, %version, %kind, reason, "pivot");
-            self.driver.pivots.get_or_create(&[("kind", kind.to_string())]).inc();
+            if !client.owned.hides_rows.load(Relaxed) {
+                self.driver.pivots.get_or_create(&[("kind", kind.to_string())]).inc();
+            }
         }
         client.saving.0 += 1;
         let save = Save { totals: client.owned.reported(save.totals), ..save };

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
@@ -136,6 +137,7 @@ impl RunningQuery {
         let (sender, deliveries) = unbounded_channel();
         let submitted = Instant::now();
         owned.spooled.note_reader(false);
+        owned.hides_rows.store(outline.is_some(), Relaxed);
         (
             Self {
                 driver,

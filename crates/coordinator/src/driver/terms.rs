@@ -2,6 +2,7 @@
 //! last. The catalog may know better, and [`peers`](crate::peers) compares the two.
 
 use std::collections::HashMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -25,6 +26,8 @@ pub struct Owned {
     pub final_totals: OnceLock<Totals>,
     /// Of a write or an export: the rows in its files so far. Its scheduler counts only the files.
     pub rows_written: Mutex<Option<Rows>>,
+    /// It reads a view that hides rows from its user, so no total that others see may count its work.
+    pub hides_rows: AtomicBool,
     /// It can be taken over.
     pub recoverable: bool,
     /// Why it was stopped from outside its session. Its reader gets no more rows.
@@ -78,6 +81,7 @@ impl Terms {
             program_bytes,
             final_totals,
             rows_written: Mutex::default(),
+            hides_rows: AtomicBool::new(false),
             recoverable,
             stopped,
             cancelled,

@@ -1,6 +1,7 @@
 //! A query's row in the history, from before it is planned until it ends.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use pivotwell_catalog::QueryChange;
@@ -127,6 +128,7 @@ impl Record {
             state,
             seconds,
             &Totals { rows_streamed: to_clients, ..totals },
+            self.owned.hides_rows.load(Relaxed),
         );
         let (done, written) = oneshot::channel();
         if !goes_on {

@@ -29,6 +29,8 @@ const PIECE_HEIGHT: usize = 24;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Encoded {
+    /// It comes first, so that a worker can read it without decoding the rest.
+    pub hides_rows: bool,
     pub columns: Vec<Vec<u8>>,
     pub exprs: Vec<EncodedExpr>,
     pub tables: Vec<EncodedTable>,
