@@ -25,7 +25,9 @@ use crate::typing::input_schema;
 pub const MARK: &str = "__barrier_";
 
 /// They have a result for all arguments, of about the arguments' size.
-const TOTAL_FUNCTIONS: [&str; 9] = [
+const TOTAL_FUNCTIONS: [&str; 11] = [
+    "__float_bits",
+    "__of_float_bits",
     "btrim",
     "character_length",
     "coalesce",

@@ -47,6 +47,8 @@ const TOTAL_FUNCTIONS: &[&str] = &[
     "__character",
     "__fields_with_spaces",
     "__first_present",
+    "__float_bits",
+    "__of_float_bits",
     "__range_key",
     "__trim_items",
     "__trimmed",

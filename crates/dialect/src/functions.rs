@@ -11,6 +11,7 @@ mod constraints;
 mod conversion;
 mod decimal;
 mod deferred;
+mod float_bits;
 mod json;
 mod kinds;
 mod math;
@@ -58,6 +59,7 @@ pub use self::constraints::{CHECK_UNIQUE, FIT_DIGITS, FIT_LENGTH, FIT_SCALE};
 pub use self::conversion::{TO_TEXT, float_text, prints_differently};
 pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS};
 pub use self::deferred::{Attempt, CHECKED};
+pub use self::float_bits::{float_bits, of_float_bits};
 pub use self::json::{JSON_JOINED, JSON_SCALAR, Json, TO_JSON};
 pub use self::kinds::{
     ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, BYTE_NUMBER, DIMENSIONS, ITEMS, ITEMS_OF_KIND, TYPED,
@@ -101,6 +103,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let all = all.chain(arrays::ALL).chain(bytes::ALL).chain(order::ALL).chain(printing::ALL);
     let all = all
         .chain(deferred::ALL)
+        .chain(float_bits::ALL)
         .chain(kinds::ALL)
         .chain(regex::ALL)
         .chain(strings::ALL)

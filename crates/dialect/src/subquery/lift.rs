@@ -9,6 +9,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, DFSchema, JoinType, Result, not_impl_err};
 use datafusion::logical_expr::builder::unnest_with_options;
@@ -24,7 +25,7 @@ use crate::algebra::{
     aggregate, columns, contains, extend, filter, inline, join, map_exprs, map_inputs, mentions,
     named, number_rows, project, replace, take, union,
 };
-use crate::functions::is_division;
+use crate::functions::{float_bits, is_division, of_float_bits};
 use crate::with::{computed_once, materialized, repeatable};
 
 /// For each outer row, the subquery's rows are those of `plan` that meet the `conditions`.
@@ -34,7 +35,7 @@ pub struct Lifted {
     pub plan: LogicalPlan,
     /// Over outer references, and columns with generated names.
     pub conditions: Vec<Expr>,
-    /// Once the domain is joined: the column that holds each outer reference's value.
+    /// Once the domain is joined: the column that holds each outer reference's value, with floats as bits.
     domain: Option<Vec<Expr>>,
     /// After a sort: each row's position among those of its outer row.
     position: Option<Expr>,
@@ -220,18 +221,22 @@ impl<'a> Lifter<'a> {
         Ok((input, node))
     }
 
-    /// The distinct values of the outer references.
+    /// The distinct values of the outer references. Floats are their bits, or -0 would become 0.
     fn domain(&mut self) -> Result<(LogicalPlan, Vec<Expr>)> {
         self.unnester.read_twice(self.outer);
-        let used = self.references.iter().filter_map(|r| reference_to(r, self.outer.schema()));
-        let groups = used.map(|column| named(column.clone().into(), &self.unnester.name("outer")));
+        let used = self.references.iter().filter_map(|reference| {
+            let column = reference_to(reference, self.outer.schema())?;
+            Some(float_bits(column.clone().into(), type_of(reference)))
+        });
+        let groups = used.map(|value| named(value, &self.unnester.name("outer")));
         let plan = aggregate(self.outer.clone(), groups.collect(), vec![])?;
         let values = columns(plan.schema());
         Ok((plan, values))
     }
 
     fn bound(&self, plan: LogicalPlan, domain: Vec<Expr>) -> Lifted {
-        let conditions = same_values(&domain, &self.references);
+        let asked = self.references.iter().map(|it| float_bits(it.clone(), type_of(it)));
+        let conditions = same_values(&domain, &asked.collect::<Vec<_>>());
         Lifted { plan, conditions, domain: Some(domain), position: None }
     }
 
@@ -248,11 +253,15 @@ impl<'a> Lifter<'a> {
 
     fn substitute(&self, expr: Expr, domain: &[Expr]) -> Result<Expr> {
         let schema = self.outer.schema();
+        let values = domain.iter().zip(&self.references);
+        let values =
+            values.map(|(bits, reference)| of_float_bits(bits.clone(), type_of(reference)));
+        let values = values.collect::<Result<Vec<_>>>()?;
         replace(expr, |part| {
             let column = reference_to(part, schema)?;
             let at =
                 self.references.iter().position(|r| reference_to(r, schema) == Some(column))?;
-            domain.get(at).cloned()
+            values.get(at).cloned()
         })
     }
 
@@ -476,6 +485,14 @@ pub fn can_raise(part: &Expr, input: &DFSchema) -> bool {
             is_among(&has_domain) || is_among(&reads) && call.args.first().is_some_and(is_text)
         }
         _ => false,
+    }
+}
+
+/// Of an outer reference.
+fn type_of(reference: &Expr) -> &DataType {
+    match reference {
+        Expr::OuterReferenceColumn(field, _) => field.data_type(),
+        _ => &DataType::Null,
     }
 }
 
