@@ -50,6 +50,11 @@ def test_declared_types_meet_as_in_postgres(tmp_path):
     assert sum(verdict == "same" for verdict, _ in found) > 570
 
 
+def test_unasked_orders_agree_with_postgres(tmp_path):
+    found = statements.fuzz(tmp_path, range(1408, 3008, 8))
+    assert not [shown for verdict, shown in found if verdict != "same"]
+
+
 def test_false_statistics_change_no_answer(tmp_path):
     findings, _ = bounds.fuzz(tmp_path, range(len(bounds.FORGERIES)), filters=25)
     assert not findings, "\n".join(findings[:3])

@@ -20,4 +20,4 @@ is still computed meanwhile. Its rows get the round's number, by which the limit
 **Second try.** About 190 shapes of limits and readers were tried, and 733 recursions were exact and in order while workers were killed or paused 17
 times. With a subquery in the filter, a limit still skipped early rounds, in 27 runs of 80.
 
-**Still open:** [a33](a33-a-subquery-beside-a-recursion.md).
+**Mended later:** [a33](a33-a-subquery-beside-a-recursion.md) and [q140](q140-an-aggregate-of-rounds.md).

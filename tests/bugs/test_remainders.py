@@ -169,7 +169,6 @@ def test_p50_a_file_that_is_put_back_by_hand_gives_out_no_id_again(tmp_path):
         assert given[0] < given[1]
 
 
-@known_issue("with a subquery, a LIMIT of a recursive query can skip early rounds", strict=False)
 def test_a33_a_limit_beside_a_subquery_takes_the_first_rounds(ours):
     sql = """WITH RECURSIVE r(n) AS (SELECT id FROM a33 WHERE id = 1 UNION ALL SELECT n + 1 FROM r)
         SELECT n FROM r WHERE n >= (SELECT min(id) FROM a33) LIMIT 10"""
@@ -178,7 +177,6 @@ def test_a33_a_limit_beside_a_subquery_takes_the_first_rounds(ours):
         assert outcome(ours, sql) == [(n,) for n in range(1, 11)]
 
 
-@known_issue("a correlated subquery reads an outer -0 as 0")
 def test_q136_a_correlated_subquery_keeps_the_sign_of_a_zero(agree):
     agree("""SELECT id, (SELECT atan2(x, -u.id) > 0 FROM u ORDER BY u.id LIMIT 1)
         FROM (SELECT id, 0::float8 * (id - 2) AS x FROM t) v ORDER BY id""")

@@ -47,6 +47,10 @@ REFUSALS = ("0A000", "54001")
 SILENT = ("other rows", "other columns", "accepted")
 #: From this seed on, three statements in four are drawn from `MoreClauses`.
 FIRST_WIDE_SEED = 1001
+#: From this seed on, one statement in eight is drawn from `Orders`.
+FIRST_ORDER_SEED = 1401
+#: Ends a statement whose rows must come in PostgreSQL's order, though it asks for none.
+IN_ORDER = "-- in order"
 
 
 class Statements:
@@ -377,7 +381,55 @@ class MoreClauses(Statements):
         return ["DROP TABLE IF EXISTS w", "DROP VIEW IF EXISTS v", *made]
 
 
+class Orders(Statements):
+    """Reads rows whose order PostgreSQL keeps, through subqueries, and asks for that order."""
+
+    def source(self) -> str:
+        seed = self.pick(["SELECT id FROM u WHERE id = 1", "VALUES (1)"])
+        step = f"{self.pick(['UNION', 'UNION ALL'])} SELECT n + 1 FROM r WHERE n < 9"
+        zeros = "(VALUES ('-0'::float8), (2), (0), ('-0'), (1)) f (x)"
+        return self.pick(
+            [
+                f"WITH RECURSIVE r (n) AS ({seed} {step}) SELECT n FROM r",
+                f"WITH RECURSIVE r (n) AS ({seed} {step}) SELECT 9 - n AS n FROM r",
+                f"SELECT n FROM generate_series({self.pick(['1, 9', '11, 0, -2'])}) g (n)",
+                "SELECT n FROM unnest(ARRAY[7, 2, NULL, 9, 1, 2, 4]) g (n)",
+                f"SELECT (SELECT length(x::text) FROM u ORDER BY id LIMIT 1) AS n FROM {zeros}",
+            ]
+        )
+
+    def subquery(self) -> str:
+        table, test = self.pick(list(COLUMNS)), self.pick(["=", "<", "<>"])
+        column = self.pick(["id", "a"])
+        rest = f"FROM {table} WHERE {column} {test} {self.pick(['s.n', 's.n', '2'])}"
+        forms = [f"(SELECT count(*) {rest})", f"(SELECT id {rest} ORDER BY id LIMIT 1)"]
+        forms += [f"(EXISTS (SELECT {rest}))::int", f"(s.n NOT IN (SELECT id {rest}))::int"]
+        return self.pick(forms)
+
+    def layer(self, rows: str) -> str:
+        """Each has one column `n`, and keeps the order of `rows`."""
+        return self.pick(
+            [
+                f"SELECT n + {self.subquery()} AS n FROM ({rows}) s",
+                f"SELECT n FROM ({rows}) s WHERE {self.subquery()} IS DISTINCT FROM 1",
+                f"SELECT n FROM ({rows}) s WHERE n <> 3",
+                f"SELECT n FROM ({rows}) s LIMIT 6",
+                f"SELECT n + coalesce(lag(n) OVER (), 0) AS n FROM ({rows}) s",
+                f"SELECT unnest(ARRAY[n + 1, n]) AS n FROM ({rows}) s",
+            ]
+        )
+
+    def script(self) -> list[str]:
+        rows = self.source()
+        for _ in range(self.random.randint(0, 3)):
+            rows = self.layer(rows)
+        items = ["n", "string_agg(n::text, ',') AS n", "n, row_number() OVER ()", "array_agg(n)"]
+        return [f"SELECT {self.pick(items)} FROM ({rows}) s {self.pick([IN_ORDER, 'LIMIT 3'])}"]
+
+
 def draw(seed: int) -> list[str]:
+    if seed >= FIRST_ORDER_SEED and seed % 8 == 0:
+        return Orders(seed).script()
     is_wide = seed >= FIRST_WIDE_SEED and seed % 4 != 1
     return (MoreClauses if is_wide else Statements)(seed).script()
 
@@ -394,7 +446,7 @@ def outcome(connection: psycopg.Connection, script: list[str]) -> Answer | str:
     except psycopg.Error as error:
         return error.sqlstate or "lost"
     rows = cursor.fetchall()
-    if not script[-1].endswith(("LIMIT 3", "OFFSET 1")):
+    if not script[-1].endswith(("LIMIT 3", "OFFSET 1", IN_ORDER)):
         rows.sort(key=lambda row: [(it is None, it or 0) for it in row])
     return Answer([(column.name, column.type_code) for column in cursor.description], rows)
 

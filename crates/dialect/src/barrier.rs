@@ -25,9 +25,10 @@ use crate::typing::input_schema;
 pub const MARK: &str = "__barrier_";
 
 /// They have a result for all arguments, of about the arguments' size.
-const TOTAL_FUNCTIONS: [&str; 11] = [
+const TOTAL_FUNCTIONS: [&str; 12] = [
     "__float_bits",
     "__of_float_bits",
+    "__round_number",
     "btrim",
     "character_length",
     "coalesce",

@@ -50,6 +50,7 @@ const TOTAL_FUNCTIONS: &[&str] = &[
     "__float_bits",
     "__of_float_bits",
     "__range_key",
+    "__round_number",
     "__trim_items",
     "__trimmed",
     "__varying",

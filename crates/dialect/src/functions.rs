@@ -180,6 +180,22 @@ pub static FIRST_PRESENT: Function = LazyLock::new(|| {
     Definition { is_strict: false, ..definition }.build()
 });
 
+/// `__round_number(column)` is the number of the round in which a recursion made the row that has this
+/// column. It is a whole item of a projection, and whoever runs the plan puts that number in its place.
+pub static ROUND_NUMBER: Function = LazyLock::new(|| {
+    let definition = Definition::new(
+        "__round_number",
+        as_given,
+        |_| Ok(DataType::Int64),
+        |_, _| plan_err!("the rounds of a recursion were not numbered"),
+    );
+    Definition { is_strict: false, ..definition }.build()
+});
+
+pub fn is_round_number(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if call.func == *ROUND_NUMBER)
+}
+
 /// Stands for several columns on either side of `IN`, until the subquery has become a join.
 pub static ROW: Function = LazyLock::new(|| {
     let definition = Definition::new(

@@ -80,6 +80,8 @@ fn with_picks(plan: LogicalPlan, picks: &Picks) -> Result<LogicalPlan> {
             let place = &mut node.aggr_expr[at - first_call];
             if let Expr::AggregateFunction(mut call) = place.clone().unalias() {
                 call.func = PICK.clone();
+                // It may have taken the order of its rows, which no pick depends on.
+                call.params.order_by.clear();
                 call.params.args.extend(picks.concat());
                 let name = node.schema.qualified_field(at).into();
                 *place = named(Expr::AggregateFunction(call), &name);
@@ -113,7 +115,7 @@ fn wanted(expr: &Expr) -> Option<(&Expr, Pick)> {
     Some((list, [lit(ScalarValue::Float64(fraction)), lit(descends)]))
 }
 
-/// The place of a plain `array_agg` among the columns of an aggregate below, if `column` is its list.
+/// The place of an `array_agg` of all values among the columns of an aggregate below, if `column` is its list.
 #[recursive::recursive]
 fn origin(plan: &LogicalPlan, column: &Column) -> Option<usize> {
     let at = plan.schema().maybe_index_of_column(column)?;
@@ -123,8 +125,7 @@ fn origin(plan: &LogicalPlan, column: &Column) -> Option<usize> {
             let Expr::AggregateFunction(call) = node.aggr_expr[nth].clone().unalias() else {
                 return None;
             };
-            let is_plain = !call.params.distinct && call.params.order_by.is_empty();
-            (call.func.name() == "array_agg" && is_plain).then_some(at)
+            (call.func.name() == "array_agg" && !call.params.distinct).then_some(at)
         }
         LogicalPlan::Projection(node) => origin(&node.input, column_of(&node.expr[at])?),
         _ => origin(below(plan)?, column),

@@ -246,9 +246,12 @@ impl Planner {
             let input = Plan::union(ready);
             let columns: Vec<_> = input.columns().intersection(demand.needed).copied().collect();
             let mut filling = self.new_filling(input, storage.layout.clone(), columns);
-            let enough = storage.reader.and_then(|reader| enough_for(reader, &self.estimates));
+            let (enough, by_round) = storage
+                .reader
+                .map(|reader| enough_for(reader, &self.estimates))
+                .unwrap_or_default();
             let exchange = self.estimates.exchange_mut(filling.exchange);
-            exchange.enough = enough;
+            (exchange.enough, exchange.by_round) = (enough, by_round);
             exchange.has_one_reader = storage.reader.is_some();
             filling.sketched = demand.keys.clone();
             self.fill(&mut filling, false);
@@ -407,16 +410,17 @@ impl Planner {
     }
 }
 
-fn enough_for(operator: &Operator, estimates: &Estimates) -> Option<Rows> {
+/// How many rows `operator` needs, and the number of a recursion's round if it takes the first by that.
+fn enough_for(operator: &Operator, estimates: &Estimates) -> (Option<Rows>, Option<ColumnId>) {
     match operator {
-        Operator::Limit { skip, fetch } => fetch.map(|fetch| Rows(fetch.saturating_add(*skip))),
-        // No row that is still to come could be sorted before those that have.
+        Operator::Limit { skip, fetch } => (fetch.map(|it| Rows(it.saturating_add(*skip))), None),
         Operator::Sort { keys, fetch }
-            if keys.first().is_some_and(|key| estimates.round_numbers.contains(&key.column)) =>
+            if let Some(key) = keys.first()
+                && estimates.round_numbers.contains(&key.column) =>
         {
-            fetch.map(Rows)
+            (fetch.map(Rows), Some(key.column))
         }
-        _ => None,
+        _ => (None, None),
     }
 }
 

@@ -107,7 +107,7 @@ pub enum Relation {
         /// For `UNION` without `ALL`: the columns that tell whether a row is new. If these are not
         /// all, neither `seed` nor `step` yields two rows that agree in them.
         distinct: Option<Vec<ColumnId>>,
-        /// A `bigint` that nothing defines or reads, in which the planner may number the rounds.
+        /// A `bigint` for the number of each row's round. Only a projection directly above may read it.
         number: ColumnId,
     },
     /// Each pair is an id of this reader's own and the column of the recursive relation it reads.

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::ops::Range;
 
-use pivotwell_protocol::{Error, ExchangeId, JoinKind, Operator, Side, StageId, Strategy, Value};
+use pivotwell_protocol::{
+    ColumnId, Error, ExchangeId, JoinKind, Operator, Side, StageId, Strategy, Value,
+};
 
 use crate::estimates::restricted;
 use crate::legality;
@@ -116,7 +118,12 @@ impl Planner {
                 if !is_complete && !exchange.has_enough() {
                     return false;
                 }
-                exchange.is_cut_short = !is_complete;
+                exchange.is_cut_short |= !is_complete;
+                if let (Some(number), Some(input), false) =
+                    (exchange.by_round, &mut filling.input, is_complete)
+                {
+                    return self.drop_later_rounds(input, number);
+                }
                 filling.input.iter_mut().for_each(|input| self.stop_within(input));
                 self.seal(filling.exchange, take(&mut filling.columns))
             }
@@ -128,10 +135,8 @@ impl Planner {
                 None => return false,
             },
             Plan::Union(inputs) => {
-                let Some(mut merged) = self.merge_union(inputs) else { return false };
-                if let Plan::Recursive(alone) = &mut merged {
-                    alone.is_early = false;
-                }
+                let is_released = release_next_round(inputs);
+                let Some(merged) = self.merge_union(inputs) else { return is_released };
                 merged
             }
             Plan::Apply(apply)
@@ -147,6 +152,20 @@ impl Planner {
         };
         *plan = settled;
         true
+    }
+
+    /// Ends the recursion whose rounds have this `number` with those that it has handed on. Says whether
+    /// it was still in `plan`.
+    fn drop_later_rounds(&mut self, plan: &mut Plan, number: ColumnId) -> bool {
+        let mut is_dropped = false;
+        plan.rewrite(&mut |node| {
+            if matches!(node, Plan::Recursive(rest) if rest.number.0 == number) {
+                self.stop_within(node);
+                *node = Plan::sealed(Vec::new(), node.columns().into_iter().collect());
+                is_dropped = true;
+            }
+        });
+        is_dropped
     }
 
     /// Flattens a union, drops its empty branches, and joins up sealed ones of the same layout.
@@ -230,6 +249,16 @@ impl Planner {
     }
 }
 
+/// Lets a recursion hand on its next round, once the one before is read or is being stored for a join.
+/// Says whether that is new.
+fn release_next_round(branches: &mut [Plan]) -> bool {
+    let is_unread = branches.iter().any(|branch| matches!(branch, Plan::Apply(_)));
+    branches.iter_mut().any(|branch| match branch {
+        Plan::Recursive(rest) if !is_unread => take(&mut rest.is_early),
+        _ => false,
+    })
+}
+
 /// The shared subplans that `plan` reads, or may come to read in a later round or when begun again.
 fn add_awaited(plan: &Plan, awaited: &mut BTreeSet<usize>) {
     plan.visit(&mut |node| match node {
@@ -241,9 +270,7 @@ fn add_awaited(plan: &Plan, awaited: &mut BTreeSet<usize>) {
 }
 
 /// The parts and columns of a sealed source that no stage is reading.
-fn idle_blocks(
-    plan: &Plan,
-) -> Option<(&[pivotwell_protocol::Blocks], &[pivotwell_protocol::ColumnId])> {
+fn idle_blocks(plan: &Plan) -> Option<(&[pivotwell_protocol::Blocks], &[ColumnId])> {
     match plan {
         Plan::Source(Source { origin: Origin::Sealed { parts, columns }, stage: None, .. }) => {
             Some((parts, columns))

@@ -160,7 +160,13 @@ impl Translator<'_> {
         }))
     }
 
-    fn project(&mut self, input: Plan, columns: Vec<(ColumnId, Value)>) -> Plan {
+    fn project(&mut self, mut input: Plan, columns: Vec<(ColumnId, Value)>) -> Plan {
+        if let Plan::Recursive(recursive) = &mut input
+            && columns.iter().any(|column| column.1 == Value::Column(recursive.number.0))
+        {
+            recursive.is_ordered = true;
+            self.estimates.round_numbers.insert(recursive.number.0);
+        }
         for &(column, value) in &columns {
             match value {
                 Value::Column(source) => self.estimates.derive(column, source),
@@ -222,8 +228,11 @@ fn order_rounds(plan: &mut Plan) -> Option<ColumnId> {
         }
         Plan::Apply(apply) => match &mut apply.operator {
             Operator::Filter(_) => order_rounds(&mut apply.input),
-            Operator::Project(columns) => order_rounds(&mut apply.input)
-                .inspect(|&number| columns.push((number, Value::Column(number)))),
+            Operator::Project(columns) => order_rounds(&mut apply.input).inspect(|&number| {
+                if columns.iter().all(|column| column.0 != number) {
+                    columns.push((number, Value::Column(number)));
+                }
+            }),
             _ => None,
         },
         _ => None,

@@ -34,10 +34,12 @@ use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result, internal_err, not_impl_err};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::split_conjunction_owned;
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Projection, RecursiveQuery, Union};
+use datafusion::logical_expr::{
+    Distinct, Expr, LogicalPlan, Projection, RecursiveQuery, Union, lit,
+};
 use itertools::Itertools;
 use pivotwell_dialect::barrier::{conceal_for, hidden_view, leaks_if_reordered, outline};
-use pivotwell_dialect::{defer_errors, to_error};
+use pivotwell_dialect::{defer_errors, is_round_number, to_error};
 use pivotwell_planner::query::{Filing, Query, Relation};
 use pivotwell_protocol::{ColumnId, Rows, TableId, Target, Value};
 use pivotwell_visit::TreeNode;
@@ -212,10 +214,15 @@ impl Lowering {
     }
 
     fn projection(&mut self, projection: &Projection) -> Result<Node> {
-        let input = self.lower(&projection.input)?;
+        let mut input = self.lower(&projection.input)?;
         let (mut columns, mut computed) = (Vec::new(), Vec::new());
         for (expr, field) in projection.expr.iter().zip(projection.schema.fields()) {
             let resolved = input.resolve(expr, projection.input.schema())?;
+            let resolved = match is_round_number(&resolved) {
+                // Without a recursion there are no rows, since a condition was never true.
+                true => number_rounds(&mut input.relation).map_or(lit(0_i64), program::column),
+                false => resolved,
+            };
             let id = self.definitions.compute(resolved, Some(field.data_type()), &mut computed)?;
             if let Expr::Alias(alias) = expr {
                 self.definitions.offer_name(id, &alias.name);
@@ -306,6 +313,29 @@ fn project(input: Relation, kept: &[ColumnId], computed: Vec<(ColumnId, Value)>)
     let passed = kept.iter().map(|&id| (id, Value::Column(id)));
     let columns = computed.into_iter().chain(passed).unique_by(|(id, _)| *id);
     Relation::Project { input: Box::new(input), columns: columns.sorted_by_key(|c| c.0).collect() }
+}
+
+/// Has the recursion that `relation` filters and projects also yield the numbers of its rounds.
+#[recursive::recursive]
+fn number_rounds(relation: &mut Relation) -> Option<ColumnId> {
+    match relation {
+        Relation::Recursive { columns, number, .. } => {
+            let (own, number) = (columns.clone(), *number);
+            let nothing = Relation::Union { inputs: Vec::new(), columns: Vec::new() };
+            let recursion = std::mem::replace(relation, nothing);
+            *relation = project(recursion, &own, vec![(number, Value::Column(number))]);
+            Some(number)
+        }
+        Relation::Filter { input, .. } => number_rounds(input),
+        Relation::Project { input, columns } => {
+            let number = number_rounds(input)?;
+            if columns.iter().all(|column| column.0 != number) {
+                columns.push((number, Value::Column(number)));
+            }
+            Some(number)
+        }
+        _ => None,
+    }
 }
 
 /// Identifies a part of the plan for as long as the plan is borrowed.

@@ -1,21 +1,23 @@
 //! The order of rows that SQL leaves open, but that PostgreSQL's users count on.
 //!
-//! A sorted subquery has one, and so have the items of an array. Rows have no order here once they
-//! leave a sort or meet a join. So the keys of that order are carried up as columns, to the call, the
-//! limit or the client that needs them.
+//! A sorted subquery has one, and so have the items of an array, a series and the rounds of a recursion.
+//! Rows have no order here once they leave a sort or meet a join, and a subquery becomes a join. So the
+//! keys of that order are carried up as columns, to the call, the limit or the client that needs them.
 
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{Column, DFSchema, RecursionUnnestOption, Result, TableReference};
+use datafusion::common::{
+    Column, DFSchema, JoinType, NullEquality, RecursionUnnestOption, Result, TableReference,
+};
 use datafusion::datasource::source_as_provider;
 use datafusion::functions_nested::expr_fn::{array_length, gen_series};
 use datafusion::functions_table::generate_series::{GenerateSeriesTable, GenericSeriesState};
 use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, Sort, SortExpr, SubqueryAlias, TableScan, Union, Unnest,
-    WindowFrameUnits, lit, try_cast,
+    Expr, ExprSchemable, Join, LogicalPlan, Sort, SortExpr, SubqueryAlias, TableScan, Union,
+    Unnest, WindowFrameUnits, lit, try_cast,
 };
 use pivotwell_visit::PlanWalks;
 
@@ -24,6 +26,7 @@ use crate::algebra::{
     columns, contains, extend, map_exprs, map_inputs, mentions, named, project, refresh, take,
     union, values,
 };
+use crate::functions::ROUND_NUMBER;
 use crate::names::numbered;
 use crate::subquery::{is_outer, is_subquery};
 use crate::with::computed_once;
@@ -33,9 +36,7 @@ pub fn imply(node: LogicalPlan) -> Result<LogicalPlan> {
     if !node.expressions().into_iter().any(|call| open_order(&mut call.unalias()).is_some()) {
         return Ok(node);
     }
-    // A window's sort can spill. An aggregate would hold each value with its key.
-    let search =
-        Search { keys_series: matches!(node, LogicalPlan::Window(_)), ..Search::below(&node) };
+    let search = Search { is_for_call: true, ..Search::below(&node) };
     let (input, keys) = with_keys(node.inputs()[0].clone(), search)?;
     if keys.is_empty() {
         return Ok(node);
@@ -64,9 +65,21 @@ enum Reader {
 
 fn keep_for(rows: LogicalPlan, reader: Reader) -> Result<LogicalPlan> {
     let search = Search::below(&rows);
-    match loses_order(&rows, false, reader, search) {
+    match loses_order(&rows, Moved::No, reader, search) {
+        true if reader == Reader::Limit && !search.numbers_rows => sorted_below_items(rows, search),
         true => sorted_again(rows, search),
         false => Ok(rows),
+    }
+}
+
+/// Leaves the select list above the sort, where it is computed only for the rows that a limit keeps.
+#[recursive::recursive]
+fn sorted_below_items(rows: LogicalPlan, search: Search) -> Result<LogicalPlan> {
+    match rows {
+        LogicalPlan::Projection(_) if !mentions(&rows, is_subquery) => {
+            map_inputs(rows, |input| sorted_below_items(input, search))
+        }
+        _ => sorted_again(rows, Search { numbers_rows: true, ..search }),
     }
 }
 
@@ -93,25 +106,81 @@ fn sorted_by(expr: Vec<SortExpr>, input: LogicalPlan, rows: LogicalPlan) -> Resu
     project(sorted, columns(rows.schema()))
 }
 
-/// A sort is carried out only if nothing but projections lies between it and its reader.
+/// The most that happens to rows on the way to their reader.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Moved {
+    No,
+    /// A sort is carried out only if nothing but projections lies between it and its reader.
+    Filtered,
+    /// The planner keeps the rounds of a recursion in order only through filters and projections.
+    Gathered,
+    Joined,
+}
+
 #[recursive::recursive]
-fn loses_order(plan: &LogicalPlan, is_moved: bool, reader: Reader, search: Search) -> bool {
+fn loses_order(plan: &LogicalPlan, moved: Moved, reader: Reader, search: Search) -> bool {
     let has_own_order = |part: &Expr| {
-        matches!(part, Expr::WindowFunction(call)
-            if !call.params.order_by.is_empty() || !call.params.partition_by.is_empty())
+        let Expr::WindowFunction(call) = part else { return false };
+        let is_lost = |key: &SortExpr| moved == Moved::Joined && is_added_key(&key.expr);
+        !call.params.order_by.iter().all(is_lost) || !call.params.partition_by.is_empty()
     };
     let moves = match plan {
-        LogicalPlan::Sort(_) => return is_moved,
+        LogicalPlan::Sort(_) => return moved > Moved::No,
         LogicalPlan::Window(_) if mentions(plan, has_own_order) => return false,
-        LogicalPlan::Window(_) | LogicalPlan::Unnest(_) | LogicalPlan::Filter(_) => true,
+        LogicalPlan::Filter(_) | LogicalPlan::Projection(_) | LogicalPlan::Window(_)
+            if mentions(plan, |it| is_subquery(it) || is_outer(it)) =>
+        {
+            Moved::Joined
+        }
+        LogicalPlan::Window(_) | LogicalPlan::Unnest(_) => Moved::Gathered,
+        LogicalPlan::Filter(_) => Moved::Filtered,
         // Equal limits are computed once. The one that yields the result can have no equal.
-        LogicalPlan::Limit(_) => reader == Reader::Limit,
-        // Either becomes a join.
-        LogicalPlan::Projection(_) => mentions(plan, |it| is_subquery(it) || is_outer(it)),
-        LogicalPlan::SubqueryAlias(_) => false,
-        _ => return search.numbers_rows,
+        LogicalPlan::Limit(_) if reader == Reader::Limit => Moved::Filtered,
+        LogicalPlan::Limit(_) | LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => {
+            Moved::No
+        }
+        _ if search.numbers_rows => return true,
+        LogicalPlan::RecursiveQuery(_) => return moved >= Moved::Gathered,
+        LogicalPlan::Join(_) => return reads_rounds(plan),
+        LogicalPlan::TableScan(scan) if let Some(series) = series_of(scan) => {
+            // Of a series that nothing filters, only as many rows are made as its limit takes.
+            return match reader {
+                Reader::Limit => !series.is_long || moved == Moved::No,
+                Reader::Client => !series.is_long && moved == Moved::Joined,
+            };
+        }
+        _ => return moved == Moved::Joined,
     };
-    loses_order(plan.inputs()[0], is_moved || moves, reader, search)
+    loses_order(plan.inputs()[0], moved.max(moves), reader, search)
+}
+
+/// Whether its rows have the order of a recursion's rounds.
+#[recursive::recursive]
+fn reads_rounds(plan: &LogicalPlan) -> bool {
+    match plan {
+        _ if computed_once(plan).is_some() => false,
+        LogicalPlan::RecursiveQuery(_) => true,
+        LogicalPlan::Join(join) => {
+            let [left, right] = leading_sides(join);
+            left && reads_rounds(&join.left) || right && reads_rounds(&join.right)
+        }
+        LogicalPlan::Filter(_)
+        | LogicalPlan::Projection(_)
+        | LogicalPlan::SubqueryAlias(_)
+        | LogicalPlan::Limit(_)
+        | LogicalPlan::Window(_)
+        | LogicalPlan::Unnest(_) => reads_rounds(plan.inputs()[0]),
+        _ => false,
+    }
+}
+
+/// For each side, whether every row of the join comes from one of its rows. Set operations have no order.
+fn leading_sides(join: &Join) -> [bool; 2] {
+    use JoinType::{Inner, Left, LeftAnti, LeftSemi};
+    [join.join_type, join.join_type.swap()].map(|kind| {
+        matches!(kind, Inner | Left | LeftSemi | LeftAnti)
+            && join.null_equality == NullEquality::NullEqualsNothing
+    })
 }
 
 /// The items of an array stay in their order where a typed sort has ties.
@@ -183,10 +252,13 @@ fn open_order(call: &mut Expr) -> Option<&mut Vec<SortExpr>> {
 #[derive(Clone, Copy)]
 struct Search {
     /// Whether an array, a series and `VALUES` need keys too. By themselves they come in order if they
-    /// fit one slice, but in a correlated subquery they are joined to the outer rows.
+    /// fit one slice, but not after a join. In a correlated subquery they are joined to the outer rows.
     numbers_rows: bool,
-    /// Whether any series needs its key, since it may be cut into slices.
-    keys_series: bool,
+    /// The keys are for an aggregate or a window, which waits for all rows anyway. So any series gives its
+    /// key, since it may be cut into slices, and also through joins.
+    is_for_call: bool,
+    /// A join lies above, through which the order of a sorted subquery is not kept.
+    is_joined: bool,
 }
 
 impl Search {
@@ -195,18 +267,27 @@ impl Search {
         let search = plan.apply_with_subqueries_dyn(&mut |it| {
             Ok(if mentions(it, is_outer) { Stop } else { Continue })
         });
-        Self { numbers_rows: matches!(search, Ok(Stop)), keys_series: false }
+        Self { numbers_rows: matches!(search, Ok(Stop)), is_for_call: false, is_joined: false }
     }
 }
 
 /// The plan, and the columns that its rows are sorted by.
 #[recursive::recursive]
-fn with_keys(plan: LogicalPlan, search: Search) -> Result<(LogicalPlan, Vec<SortExpr>)> {
-    let Search { numbers_rows, keys_series } = search;
+fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<SortExpr>)> {
+    search.numbers_rows |= mentions(&plan, is_subquery);
+    let Search { numbers_rows, is_for_call, is_joined } = search;
     match plan {
         // Its copies must stay equal. If it had an order, there would be a sort above it.
         _ if computed_once(&plan).is_some() => Ok((plan, vec![])),
-        LogicalPlan::Sort(mut sort) => {
+        LogicalPlan::Join(join) if is_for_call || reads_rounds(&plan) => {
+            join_with_keys(join, search)
+        }
+        LogicalPlan::RecursiveQuery(ref recursion) if !recursion.schema.fields().is_empty() => {
+            let number = ROUND_NUMBER.call(vec![recursion.schema.qualified_field(0).into()]);
+            let number = named(number, &key_name(&recursion.schema, 0));
+            Ok(by_last_column(extend(plan, vec![number])?, true))
+        }
+        LogicalPlan::Sort(mut sort) if !is_joined => {
             let (mut added, input) = (vec![], sort.input.schema().clone());
             for key in sort.expr.iter_mut().filter(|it| it.expr.try_as_col().is_none()) {
                 let name = key_name(&input, added.len());
@@ -264,13 +345,35 @@ fn with_keys(plan: LogicalPlan, search: Search) -> Result<(LogicalPlan, Vec<Sort
             Ok(by_last_column(with_branch_numbers(node)?, true))
         }
         LogicalPlan::TableScan(ref scan)
-            if (numbers_rows || keys_series)
-                && let Some(step) = step_of(scan) =>
+            if (numbers_rows || is_for_call)
+                && let Some(series) = series_of(scan) =>
         {
-            Ok(by_last_column(plan, step > 0))
+            Ok(by_last_column(plan, series.ascends))
         }
         other => Ok((other, vec![])),
     }
+}
+
+/// The order of a nested loop: that of the left side, and then that of the right. Of the right side
+/// alone, only the order of a recursion is kept.
+fn join_with_keys(mut join: Join, search: Search) -> Result<(LogicalPlan, Vec<SortExpr>)> {
+    let [left_leads, right_leads] = leading_sides(&join);
+    let search = Search { numbers_rows: true, is_joined: true, ..search };
+    let right_alone =
+        right_leads && reads_rounds(&join.right) && !(left_leads && reads_rounds(&join.left));
+    let mut keys = vec![];
+    if left_leads && !right_alone {
+        let (left, own) = with_keys(take(join.left), search)?;
+        (join.left, keys) = (Arc::new(left), own);
+    }
+    let shows_right = matches!(join.join_type, JoinType::Inner | JoinType::Left);
+    if right_alone || shows_right && !keys.is_empty() {
+        let search = Search { is_joined: right_alone, ..search };
+        let (right, own) = with_keys(take(join.right), search)?;
+        join.right = Arc::new(right);
+        keys.extend(own);
+    }
+    Ok((refresh(LogicalPlan::Join(join))?, keys))
 }
 
 fn aliased(
@@ -330,17 +433,33 @@ fn with_branch_numbers(node: Union) -> Result<LogicalPlan> {
     union(inputs, &names)
 }
 
-/// Of a series of integers.
-fn step_of(scan: &TableScan) -> Option<i64> {
+/// A series of integers.
+struct Series {
+    ascends: bool,
+    /// To sort all of it would keep a client or a limit waiting too long.
+    is_long: bool,
+}
+
+const LONG_SERIES: u64 = 1_000_000;
+
+fn series_of(scan: &TableScan) -> Option<Series> {
     let table = source_as_provider(&scan.source).ok()?;
     let generator = table.downcast_ref::<GenerateSeriesTable>()?.as_generator(1).ok()?;
     let generator = generator.read();
-    Some(*generator.as_any().downcast_ref::<GenericSeriesState<i64>>()?.step())
+    let series = generator.as_any().downcast_ref::<GenericSeriesState<i64>>()?;
+    let steps = series.end().abs_diff(*series.start()).checked_div(series.step().unsigned_abs())?;
+    Some(Series { ascends: *series.step() > 0, is_long: steps > LONG_SERIES })
+}
+
+const KEY: &str = "__order";
+
+fn is_added_key(key: &Expr) -> bool {
+    key.try_as_col().is_some_and(|column| column.name.starts_with(KEY))
 }
 
 /// The name of the nth key that is put beside these columns, among which may be earlier keys.
 fn key_name(beside: &DFSchema, nth: usize) -> Column {
-    let names = (0..).map(|number| numbered("__order", number));
+    let names = (0..).map(|number| numbered(KEY, number));
     let mut free = names.filter(|name| !beside.has_column_with_unqualified_name(name));
     Column::from_name(free.nth(nth).unwrap_or_default())
 }

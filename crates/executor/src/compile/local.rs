@@ -3,6 +3,7 @@
 //! DataFusion makes the operators, under the rules that hold on workers: no optimizer sees them,
 //! none is told what another believes of order or constants, and windows are ours.
 
+mod rounds;
 mod unseen;
 
 use std::cmp::Ordering;
@@ -55,7 +56,9 @@ pub async fn run_locally(
 ) -> Result<SendableRecordBatchStream> {
     state.config_mut().options_mut().execution.target_partitions = 1;
     let state = SessionStateBuilder::from(state).with_physical_optimizer_rules(Vec::new()).build();
+    let plan = plan.transform_up(|node| Ok(rounds::without_idle_sort(node)))?.data;
     let plan = defer_errors(plan, true)?.transform_up(with_plain_operands)?.data;
+    let plan = plan.transform_up(rounds::with_rows_counted)?.data;
     let plan =
         plan.transform_up(|node| isolate(with_our_kernels(node)?).map(Transformed::yes))?.data;
     let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(Isolator)]);

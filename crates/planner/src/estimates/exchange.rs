@@ -34,6 +34,9 @@ pub struct Exchange {
     pub samples: Vec<(SortBoundary, f64)>,
     /// Under a `LIMIT`: it may be sealed as soon as it has this many rows.
     pub enough: Option<Rows>,
+    /// The limit takes the first rows by this number of a recursion's round. So with enough rows no
+    /// further round is begun, but those that have begun are finished.
+    pub by_round: Option<ColumnId>,
     /// An output with no rows is never lost, but can be made again for the sake of another that its
     /// slice wrote, and then have some. So none is passed over, and nothing is pruned for it.
     pub may_gain_rows: bool,
@@ -79,6 +82,7 @@ impl Exchange {
             hot_buckets: BTreeMap::new(),
             samples: Vec::new(),
             enough: None,
+            by_round: None,
             may_gain_rows: false,
             is_cut_short: false,
             intact: true,

@@ -2,8 +2,9 @@
 
 use datafusion::common::{Result, not_impl_err};
 use datafusion::logical_expr::{Expr, FetchType, Limit, SkipType, Sort};
+use pivotwell_executor::program::Table;
 use pivotwell_planner::query::Relation;
-use pivotwell_protocol::SortKey;
+use pivotwell_protocol::{Bytes, Rows, SortKey};
 
 use super::{Lowering, Node};
 
@@ -23,10 +24,31 @@ impl Lowering {
         }
         let columns = input.columns.clone();
         let mut relation = input.with(computed);
+        if let (Some(key), Some(rows)) = (keys.first(), sort.fetch) {
+            self.shorten_series(&relation, key, rows as u64)?;
+        }
         if !keys.is_empty() {
             relation = Relation::Sort { input: Box::new(relation), keys };
         }
         Ok(Node { relation: limit(relation, 0, sort.fetch.map(|rows| rows as u64)), columns })
+    }
+
+    /// If `relation` only projects a series that is in the order of `key`, ends that after so many `rows`.
+    fn shorten_series(&mut self, mut relation: &Relation, key: &SortKey, rows: u64) -> Result<()> {
+        while let Relation::Project { input, .. } = relation {
+            relation = input;
+        }
+        if let Relation::Scan { table, fields, .. } = relation
+            && let Table::Series { step, .. } = self.definitions.program.table(*table)?
+            && fields[..] == [(0, key.column)]
+            && key.descending == (*step < 0)
+        {
+            let listing = &mut self.definitions.tables[table.index()];
+            listing.catalog_rows = listing.catalog_rows.min(Rows(rows));
+            let size = Bytes(listing.catalog_rows.0.saturating_mul(size_of::<i64>() as u64));
+            listing.files[0].row_groups = vec![(listing.catalog_rows, size)];
+        }
+        Ok(())
     }
 
     pub(super) fn limit(&mut self, plan: &Limit) -> Result<Node> {

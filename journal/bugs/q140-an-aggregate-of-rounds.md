@@ -1,0 +1,9 @@
+# q140: an aggregate or a window mixed the rounds of a recursion, and the slices of a series
+
+**How it showed.** `string_agg` over a recursion from a table that counts to 12 gave `1,5,10,11,12,2,…`. A series of 300,000 was mixed too.
+
+**Cause.** Rounds and slices commit in any order, and only a sorted subquery handed its keys to an aggregate.
+
+**Fix and cost.** [So do these now.](../unasked-order.md)
+
+**Tests.** `tests/test_row_order.py`, and `Orders` in `tests/fuzz/statements.py`.

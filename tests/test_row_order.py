@@ -1,0 +1,124 @@
+"""Orders that SQL leaves open and PostgreSQL keeps: a recursion's rounds, a series, `VALUES`."""
+
+import pytest
+
+from tests.bugs import known_issue
+from tests.bugs.test_sql import agree, cases, ours, outcome, referee, servers
+
+__all__ = ["agree", "ours", "referee", "servers"]
+
+#: Each counts from 1. The first runs on workers, and the second on the coordinator if it can.
+SEEDS = ["SELECT id FROM u WHERE id = 1", "SELECT 1"]
+COUNTING = "WITH RECURSIVE r(n) AS ({} UNION ALL SELECT n + 1 FROM r {}) "
+KEPT = "(VALUES (9), (2), (12), (5), (1), (7)) v(k)"
+READERS = {
+    "string_agg": "SELECT string_agg(n::text, ',') FROM r",
+    "groups": "SELECT n % 2, array_agg(n) FROM r GROUP BY 1 ORDER BY 1",
+    "windows": "SELECT n, row_number() OVER (), lag(n) OVER () FROM r",
+    "whole window": "SELECT n, count(*) OVER () FROM r",
+    "window and subquery": "SELECT n, lag(n) OVER (), (SELECT max(k) FROM {v} WHERE k < n) FROM r",
+    "scalar": "SELECT n FROM r WHERE n >= (SELECT min(k) FROM {v})",
+    "item": "SELECT n, (SELECT max(k) FROM {v} WHERE k < n) FROM r",
+    "not in": "SELECT n FROM r WHERE n NOT IN (SELECT k FROM {v}) LIMIT 4 OFFSET 1",
+    "exists or": "SELECT n FROM r WHERE n = 3 OR EXISTS (SELECT FROM {v} WHERE k = n) LIMIT 5",
+    "itself": "SELECT n, (SELECT sum(n) FROM r e WHERE e.n < r.n) FROM r",
+    "left join": "SELECT n, k FROM r LEFT JOIN {v} ON k = n",
+    "join and call": "SELECT array_agg(coalesce(k, -n)) FROM r LEFT JOIN {v} ON k = n",
+    "items": "SELECT n, unnest(ARRAY[3, 1, 2]) FROM r LIMIT 8",
+    "lateral": "SELECT array_agg(n * x) FROM r, unnest(ARRAY[n, 1, -n]) x",
+    "array": "SELECT ARRAY(SELECT n FROM r)",
+    "limited": "SELECT n, (SELECT min(k) FROM {v} WHERE k > n) FROM (SELECT * FROM r LIMIT 9) s",
+}
+
+
+@pytest.fixture(autouse=True)
+def plans_that_keep_order(referee):
+    """PostgreSQL itself loses the order where it groups by sorting, or hashes the left side."""
+    referee.execute("SET enable_sort = off; SET enable_hashjoin = off; SET enable_mergejoin = off")
+    referee.execute("SET jit = off")
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("reader", READERS.values(), ids=READERS)
+def test_a_recursion_is_read_round_by_round(agree, seed, reader):
+    for _ in range(3):
+        agree(COUNTING.format(seed, "WHERE n < 12") + reader.format(v=KEPT))
+
+
+@pytest.mark.parametrize("reader", READERS.values(), ids=READERS)
+def test_no_pivot_changes_the_order_of_rounds(agree, reader):
+    for chaos in range(1, 5):
+        sql = COUNTING.format(SEEDS[0], "WHERE n < 12") + reader.format(v=KEPT)
+        agree(f"SET pivotwell.pivot_chaos = {chaos}; {sql}")
+
+
+@pytest.mark.parametrize("reader", READERS.values(), ids=READERS)
+@pytest.mark.parametrize(
+    "source",
+    ["generate_series(12, 1, -1) g(n)", "unnest(ARRAY[4, 9, 1, 12, 3, 7, 8, 6]) g(n)"],
+)
+def test_a_series_and_an_array_are_read_in_order(agree, source, reader):
+    if "LEFT JOIN" in reader and "array_agg" not in reader:
+        reader += " ORDER BY n"
+    agree(f"WITH r AS NOT MATERIALIZED (SELECT n FROM {source}) " + reader.format(v=KEPT))
+
+
+@cases(
+    text="SELECT md5(string_agg(g::text, ',')) FROM generate_series(1, 300000) g",
+    groups="""SELECT g % 3, md5(array_agg(-g)::text) FROM generate_series(300000, 1, -1) g
+        GROUP BY 1 ORDER BY 1""",
+    subquery="""SELECT g FROM generate_series(1, 300000) g
+        WHERE g % 1000 > (SELECT max(id) FROM u) OFFSET 200000 LIMIT 5""",
+    limit="SELECT 100 / (g - 9) FROM generate_series(1, 3000000) g LIMIT 3",
+    offset="SELECT g FROM generate_series(3000000, 1, -2) g LIMIT 3 OFFSET 1000000",
+    filtered="SELECT 9 / (g - 70) FROM generate_series(1, 900000) g WHERE g % 7 = 0 LIMIT 3",
+    against="SELECT g FROM generate_series(1, 3000000) g ORDER BY g DESC LIMIT 3",
+    none="SELECT g FROM generate_series(1, 3000000) g LIMIT 0",
+    joined="""SELECT md5(string_agg(g || ':' || coalesce(id, 0), ','))
+        FROM generate_series(1, 300000) g LEFT JOIN u ON id = g % 9""",
+)
+def test_a_series_of_several_slices_is_read_in_order(agree, sql):
+    agree(sql)
+
+
+@pytest.mark.parametrize("strategy", ["auto", "broadcast", "shuffle"])
+@pytest.mark.parametrize("order", ["r JOIN {v}", "{v} JOIN r"])
+def test_either_side_of_a_join_keeps_the_order_of_its_rounds(ours, strategy, order):
+    ours.execute(f"SET pivotwell.join_strategy = {strategy}")
+    sql = COUNTING.format(SEEDS[0], "WHERE n < 12")
+    sql += f"SELECT n FROM {order.format(v=KEPT)} ON k = n"
+    assert outcome(ours, sql) == [(1,), (2,), (5,), (7,), (9,), (12,)]
+    assert outcome(ours, sql + " LIMIT 3 OFFSET 1") == [(2,), (5,), (7,)]
+
+
+@pytest.mark.parametrize(
+    ("seed", "reader"),
+    [
+        (SEEDS[0], "SELECT n FROM r WHERE n > (SELECT min(id) FROM u)"),
+        (SEEDS[0], "SELECT n, (SELECT max(id) FROM u) FROM r"),
+        (SEEDS[0], "SELECT n, unnest(ARRAY[2, 1]) FROM r"),
+        (SEEDS[0], "SELECT n FROM r WHERE NOT EXISTS (SELECT FROM u WHERE id = n)"),
+        (SEEDS[0], "SELECT n FROM r WHERE n IN (SELECT generate_series(3, 12))"),
+        (SEEDS[1], "SELECT n FROM r WHERE n > (SELECT 5)"),
+        (SEEDS[1], "SELECT n, row_number() OVER () FROM r"),
+        (SEEDS[1], "SELECT lag(m) OVER () FROM (SELECT lag(n) OVER () AS m FROM r) s"),
+        (SEEDS[1], "SELECT n, unnest(ARRAY[2, 1]) FROM r"),
+    ],
+)
+def test_a_limit_ends_an_endless_recursion(agree, seed, reader):
+    agree(f"SET statement_timeout = '60s'; {COUNTING.format(seed, '')} {reader} LIMIT 7")
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_limit_ends_an_endless_recursion_that_is_joined(ours, seed):
+    sql = f"{COUNTING.format(seed, '')} SELECT n FROM {KEPT} JOIN r ON k = n % 13 LIMIT 4"
+    assert outcome(ours, f"SET statement_timeout = '60s'; {sql}") == [(1,), (2,), (5,), (7,)]
+
+
+@known_issue(
+    "the slices of a long series reach the client in any order",
+    strict=False,
+    fails_with="AssertionError",
+)
+def test_a_long_series_reaches_the_client_in_order(agree):
+    agree("SELECT * FROM generate_series(1, 1200000)")
