@@ -72,6 +72,8 @@ pub struct Constraints {
     /// The most characters of each column's values.
     pub lengths: Vec<Option<u32>>,
     pub conversions: Box<Conversions>,
+    /// The position of the primary key among the `keys`.
+    pub primary: Option<u32>,
 }
 
 /// How the values that are given become those that are stored.
@@ -219,10 +221,17 @@ fn next<T: Default + DeserializeOwned>(rest: &[u8]) -> postcard::Result<(T, &[u8
 }
 
 pub(crate) fn read_layout(copies: usize, encoded: &[u8]) -> postcard::Result<Layout> {
-    let (rules, rest) = postcard::take_from_bytes(encoded)?;
-    let ((keys, lengths), rest) = next(rest)?;
-    let (conversions, _) = next(rest)?;
-    let constraints = Constraints { keys, lengths, conversions };
+    let (rules, rest): (Vec<ColumnRule>, _) = postcard::take_from_bytes(encoded)?;
+    let ((keys, lengths), rest): ((Vec<Vec<usize>>, _), _) = next(rest)?;
+    let (conversions, rest) = next(rest)?;
+    // An older row does not say which key is primary. The first that allows no NULL behaves as one.
+    let primary = match rest {
+        [] => {
+            (0..).zip(&keys).find(|key| key.1.iter().all(|&at| rules[at].required)).map(|it| it.0)
+        }
+        rest => postcard::from_bytes(rest)?,
+    };
+    let constraints = Constraints { keys, lengths, conversions, primary };
     Ok(Layout { copies, rules, constraints })
 }
 

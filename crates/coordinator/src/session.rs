@@ -52,7 +52,7 @@ use pivotwell_protocol::{Error, Identity, Result, SqlState};
 pub use activity::{Activity, SESSION_BITS, SessionRow, Signal, pid_prefix};
 use answer::text_schema;
 pub use answer::{Answer, unread};
-pub use apart::LatestQuery;
+pub use apart::{LatestQuery, Relation};
 pub use copy_out::{CopyFormat, CopyOptions};
 use cursors::Cursor;
 pub use engine::Engine;

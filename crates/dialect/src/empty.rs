@@ -1,6 +1,6 @@
 //! Drops the `SELECT`s that read a table which is known never to have rows.
 //!
-//! Tools ask PostgreSQL's catalog about indexes, triggers and sequences in SQL that uses its rarest
+//! Tools ask PostgreSQL's catalog about triggers, sequences and policies in SQL that uses its rarest
 //! types and functions. There are no such things here, so those parts need not be understood.
 
 use std::ops::ControlFlow;

@@ -201,3 +201,15 @@ fn an_epoch_stays_open_while_its_coordinator_renews_its_lease() {
         assert!(catalog.report_activity(EPOCH, &Default::default()).unwrap());
     });
 }
+
+#[test]
+fn a_layout_that_names_no_primary_key_takes_its_first_key_without_nulls() {
+    let rules = [false, true].map(|required| ColumnRule { required, default: None }).to_vec();
+    let (keys, lengths) = (vec![vec![0_usize], vec![1]], vec![None::<u32>; 2]);
+    let older = encode(&(&rules, &keys, &lengths, Conversions::default())).unwrap();
+    assert_eq!(read_layout(1, &older).unwrap().constraints.primary, Some(1));
+
+    let constraints = Constraints { keys, lengths, ..Constraints::default() };
+    let newer = encode(&(&rules, &constraints)).unwrap();
+    assert_eq!(read_layout(1, &newer).unwrap().constraints, constraints);
+}

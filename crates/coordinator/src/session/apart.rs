@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use datafusion::logical_expr::TableType;
 use parking_lot::Mutex;
+use pivotwell_catalog::Layout;
 use pivotwell_catalog::encoding::SentSchema;
 use pivotwell_dialect::{CATALOG, SCHEMA, to_error};
 use pivotwell_protocol::{Adaptation, Error, Identity, QueryId, Result};
@@ -23,6 +24,8 @@ pub struct Relation {
     pub name: String,
     pub is_view: bool,
     pub columns: SchemaRef,
+    /// The positions of its columns.
+    pub primary_key: Vec<usize>,
 }
 
 impl LatestQuery {
@@ -128,7 +131,14 @@ impl Engine {
                     };
                     let (is_view, columns) =
                         (table.table_type() == TableType::View, table.schema());
-                    relations.push(Relation { schema: schema.clone(), name, is_view, columns });
+                    let stored = tables.catalog().table(&name).filter(|_| schema == SCHEMA);
+                    let layout = stored.map(|it| tables.catalog().layout(&it)).transpose()?;
+                    let primary_key =
+                        layout.flatten().and_then(|Layout { constraints, .. }| {
+                            constraints.keys.get(constraints.primary? as usize).cloned()
+                        });
+                    let (schema, primary_key) = (schema.clone(), primary_key.unwrap_or_default());
+                    relations.push(Relation { schema, name, is_view, columns, primary_key });
                 }
             }
             for (name, SentSchema(columns)) in views {
@@ -138,6 +148,7 @@ impl Engine {
                         name,
                         is_view: true,
                         columns,
+                        primary_key: Vec::new(),
                     });
                 }
             }

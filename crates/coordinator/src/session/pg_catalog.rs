@@ -8,13 +8,16 @@
 //! | Types, keywords                         | `datafusion-pg-catalog`                          |
 //! | Tables, columns, functions, settings    | [`tables`], in that crate's layouts              |
 //! | `pg_tables`, all of `information_schema` | `views.sql`                                      |
-//! | Indexes, triggers and all the rest      | Empty, and dropped from the query before it is planned |
+//! | Keys, their indexes, defaults           | [`keys`]                                         |
+//! | Triggers, sequences and all the rest    | Empty, and dropped from the query before it is planned |
 
 mod activity;
 mod functions;
+mod keys;
 mod rewrite;
 mod snapshot;
 mod tables;
+mod vectors;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, Int32Array, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow_flight::error::FlightError;
 use arrow_flight::sql::metadata::{SqlInfoDataBuilder, XdbcTypeInfo, XdbcTypeInfoDataBuilder};
@@ -16,7 +16,7 @@ use pivotwell_sql::tables::Tables;
 
 use super::pages::client_schema;
 use pivotwell_coordinator::session::ArrowNumeric;
-use pivotwell_coordinator::session::Engine;
+use pivotwell_coordinator::session::{Engine, Relation};
 
 const TABLE: &str = "TABLE";
 const VIEW: &str = "VIEW";
@@ -60,7 +60,14 @@ pub async fn answer(
         }
         Command::CommandGetSqlInfo(command) => sql_info(command),
         Command::CommandGetXdbcTypeInfo(command) => types(command),
-        Command::CommandGetPrimaryKeys(_) => Ok(no_primary_keys()),
+        Command::CommandGetPrimaryKeys(asked) => {
+            let is_asked = |it: &Relation| {
+                it.name == asked.table
+                    && asked.db_schema.as_ref().is_none_or(|schema| *schema == it.schema)
+                    && asked.catalog.as_ref().is_none_or(|catalog| catalog == CATALOG)
+            };
+            primary_keys(engine.relations(tables, reader).await?.into_iter().filter(is_asked))
+        }
         Command::CommandGetImportedKeys(_)
         | Command::CommandGetExportedKeys(_)
         | Command::CommandGetCrossReference(_) => Ok(no_foreign_keys()),
@@ -148,15 +155,29 @@ fn types(command: CommandGetXdbcTypeInfo) -> Result<RecordBatch, FlightError> {
     command.into_builder(&types.build()?).build()
 }
 
-fn no_primary_keys() -> RecordBatch {
-    no_rows(vec![
+fn primary_keys(tables: impl Iterator<Item = Relation>) -> Result<RecordBatch, FlightError> {
+    let (mut texts, mut sequence) = (Vec::new(), Vec::new());
+    for table in tables {
+        for (&at, place) in table.primary_key.iter().zip(1..) {
+            let (column, key) = (table.columns.field(at).name(), format!("{}_pkey", table.name));
+            texts.push([CATALOG, &table.schema, &table.name, column, &key].map(str::to_owned));
+            sequence.push(place);
+        }
+    }
+    let text = |at: usize| -> ArrayRef {
+        Arc::new(StringArray::from_iter_values(texts.iter().map(|row| &row[at])))
+    };
+    let sequence = Arc::new(Int32Array::from(sequence));
+    let columns = vec![text(0), text(1), text(2), text(3), sequence, text(4)];
+    let schema = Schema::new(vec![
         Field::new("catalog_name", DataType::Utf8, true),
         Field::new("db_schema_name", DataType::Utf8, true),
         Field::new("table_name", DataType::Utf8, false),
         Field::new("column_name", DataType::Utf8, false),
         Field::new("key_sequence", DataType::Int32, false),
         Field::new("key_name", DataType::Utf8, true),
-    ])
+    ]);
+    Ok(RecordBatch::try_new(schema.into(), columns)?)
 }
 
 fn no_foreign_keys() -> RecordBatch {

@@ -32,6 +32,8 @@ pub struct Creation {
     /// Those that the statement lists, if it does.
     columns: Vec<(String, ColumnRule)>,
     keys: Vec<Vec<usize>>,
+    /// The position of the primary key among them.
+    primary: Option<u32>,
     origin: String,
 }
 
@@ -62,6 +64,7 @@ impl Creation {
             replace: create.or_replace,
             copies: copies(&create.table_options)?,
             columns: columns.collect::<Result<_>>()?,
+            primary: keys.iter().position(|key| *key == primary_key).map(|at| at as u32),
             keys,
             origin: origin.into(),
         };
@@ -91,7 +94,11 @@ impl Creation {
         replaced: Option<Layout>,
     ) -> Result<(TableDefinition, Layout)> {
         let (mut fields, mut rules) = (Vec::new(), Vec::new());
-        let mut constraints = Constraints { keys: self.keys.clone(), ..Constraints::default() };
+        let mut constraints = Constraints {
+            keys: self.keys.clone(),
+            primary: self.primary,
+            ..Constraints::default()
+        };
         constraints.conversions.zone = Some(self.origin.clone());
         let types = columns.fields().iter().zip(declared_types(query));
         for (position, (field, declared)) in types.enumerate() {

@@ -108,6 +108,8 @@ pub struct Outline {
     pub bytes: pivotwell_protocol::Bytes,
     /// Of each stored column, the precision and the scale that were declared, if its type does not show them.
     pub digits: Vec<Option<(i16, i16)>>,
+    /// That of an external table has no rules and no keys.
+    pub layout: Layout,
 }
 
 /// A [`Lowered`] query on its way to the coordinator.

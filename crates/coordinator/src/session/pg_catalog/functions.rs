@@ -9,9 +9,9 @@ use datafusion::common::ScalarValue;
 use pivotwell_dialect::{CATALOG, SCHEMA, quote_name};
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::PG_CATALOG;
 use super::snapshot::{Assignment, NAMESPACES, Relation, Snapshot};
 use super::tables::{PROCEDURES, Procedure, types};
+use super::{PG_CATALOG, keys};
 use crate::pg_types::postgres_type;
 use crate::session::activity::SignalKind;
 use crate::session::variables::SERVER_VERSION;
@@ -118,6 +118,12 @@ static FUNCTIONS: &[Function] = &[
     truth("pg_has_role", |call| Some(call.snapshot.viewer.identity.admin)),
 
     text("pg_get_viewdef", |call| Ok(call.relation(0).and_then(|it| it.definition.clone()))),
+    text("pg_get_constraintdef", |call| Ok(call.relation(0).and_then(keys::constraint_definition))),
+    text("pg_get_indexdef", |call| {
+        let column = call.number(1).and_then(|it| it.try_into().ok()).unwrap_or(0);
+        Ok(call.relation(0).and_then(|index| keys::index_definition(call.snapshot, index, column)))
+    }),
+    text("pg_get_expr", |call| Ok(call.text(0))),
     number("pg_relation_size", size),
     number("pg_table_size", size),
     number("pg_total_relation_size", size),
@@ -135,11 +141,8 @@ static FUNCTIONS: &[Function] = &[
 
     text("col_description", nothing),
     text("shobj_description", nothing),
-    text("pg_get_constraintdef", nothing),
-    text("pg_get_expr", nothing),
     text("pg_get_function_sqlbody", nothing),
     text("pg_get_functiondef", nothing),
-    text("pg_get_indexdef", nothing),
     text("pg_get_partkeydef", nothing),
     text("pg_get_serial_sequence", nothing),
     text("pg_tablespace_location", nothing),

@@ -15,7 +15,7 @@ use pivotwell_dialect::{assume_empty, call, folded, item_name, table_name};
 use pivotwell_visit::{VisitMut, visit_relations};
 
 use super::functions::{self, Function};
-use super::{PG_CATALOG, tables};
+use super::{PG_CATALOG, tables, vectors};
 
 const OID_TYPES: [&str; 6] =
     ["regclass", "regtype", "regnamespace", "regrole", "regproc", "regprocedure"];
@@ -29,17 +29,31 @@ pub struct Named {
 /// Adds what it names to `named`.
 pub fn rewrite(query: &mut Query, named: &mut Named) {
     let is_empty = |name: &ObjectName| own_name(name).is_some_and(|name| tables::is_empty(&name));
-    let search = visit_relations(query, |name| match is_empty(name) {
+    if reads(query, is_empty) {
+        assume_empty(query, &is_empty);
+    }
+    let is_index = |name: &ObjectName| own_name(name).is_some_and(|name| name == "pg_index");
+    let reads_indexes = reads(query, is_index);
+    if reads_indexes {
+        vectors::rewrite(query);
+    }
+    if let SetExpr::Select(select) = query.body.as_mut() {
+        for item in &mut select.projection {
+            show(item, as_name);
+            if reads_indexes {
+                show(item, vectors::printed);
+            }
+        }
+    }
+    let _ = query.visit(named);
+}
+
+fn reads(query: &Query, is_meant: impl Fn(&ObjectName) -> bool) -> bool {
+    let search = visit_relations(query, |name| match is_meant(name) {
         true => ControlFlow::Break(()),
         false => ControlFlow::Continue(()),
     });
-    if search.is_break() {
-        assume_empty(query, &is_empty);
-    }
-    if let SetExpr::Select(select) = query.body.as_mut() {
-        select.projection.iter_mut().for_each(show_name);
-    }
-    let _ = query.visit(named);
+    search.is_break()
 }
 
 /// Workers cannot call `set_config`. But a call that is a whole column of the outermost query runs
@@ -87,9 +101,10 @@ fn own_name(name: &ObjectName) -> Option<String> {
     (schema.is_none_or(|schema| schema == PG_CATALOG) && tables::exists(&name)).then_some(name)
 }
 
-fn show_name(item: &mut SelectItem) {
+/// Puts what `shown` makes of an item in its place, under the same name.
+fn show(item: &mut SelectItem, shown: fn(&Expr) -> Option<Expr>) {
     if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = &*item
-        && let Some(expr) = as_name(expr)
+        && let Some(expr) = shown(expr)
         && let Some(name) = item_name(item)
     {
         *item = SelectItem::ExprWithAlias { expr, alias: Ident::with_quote('"', name) };
@@ -127,6 +142,9 @@ impl VisitorMut for Named {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        if let Some(expanded) = vectors::expanded(expr) {
+            *expr = expanded;
+        }
         if let Some((operand, kind)) = oid_cast(expr) {
             *expr = match kind.to_string().contains("regproc") {
                 // The catalog refers to functions by their names.

@@ -3,17 +3,19 @@
 //! An oid is a hash of its object's name, so that it is the same on every coordinator.
 
 use std::collections::BTreeMap;
+use std::iter::once;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
-use pivotwell_catalog::Views;
+use pivotwell_catalog::{ColumnRule, Constraints, Views};
 use pivotwell_dialect::{CATALOG, SCHEMA, StartTimes, to_error};
-use pivotwell_protocol::{Identity, Result};
+use pivotwell_protocol::{Error, Identity, Result};
 use pivotwell_sql::system::SYSTEM;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::keys::Key;
 use super::{INFORMATION_SCHEMA, PG_CATALOG, tables};
 use crate::session::host::Host;
 use crate::session::variables::Variables;
@@ -63,6 +65,11 @@ pub struct Relation {
     pub bytes: u64,
     /// Of each stored column, the precision and the scale that were declared, if its type does not show them.
     pub digits: Vec<Option<(i16, i16)>>,
+    /// One for each column of a stored table.
+    pub rules: Vec<ColumnRule>,
+    pub has_keys: bool,
+    /// Set if it is the index of a key.
+    pub key: Option<Key>,
 }
 
 pub struct Snapshot {
@@ -100,6 +107,8 @@ impl Snapshot {
             let added = snapshot.add(NAMESPACES[1], &table.name, table.schema.clone());
             (added.rows, added.bytes) = (table.rows.0, table.bytes.0);
             added.digits = table.digits.clone();
+            added.rules = table.layout.rules.clone();
+            added.has_keys = !table.layout.constraints.keys.is_empty();
         }
         for view in tables.views()?.values().filter(|it| is_readable(&it.name)) {
             let owner = snapshot.add_role(&view.owner, true);
@@ -107,7 +116,28 @@ impl Snapshot {
             let added = snapshot.add(NAMESPACES[1], &view.name, columns);
             (added.owner, added.definition) = (owner, Some(view.definition.clone()));
         }
+        let by_name: BTreeMap<_, _> = outlines.iter().map(|it| (&it.name, it)).collect();
+        let keyed = snapshot.relations.iter().filter(|(_, table)| table.has_keys);
+        for (oid, table) in keyed.map(|(oid, it)| (*oid, by_name[&it.name])).collect::<Vec<_>>() {
+            snapshot.add_keys(oid, &table.layout.constraints)?;
+        }
         Ok(snapshot)
+    }
+
+    /// Adds an index for each key of the table with this oid, under a name that no relation has.
+    fn add_keys(&mut self, table: i32, constraints: &Constraints) -> Result<()> {
+        for (position, columns) in (0..).zip(&constraints.keys) {
+            let is_primary = constraints.primary == Some(position);
+            let key = Key { table, columns: columns.clone(), is_primary };
+            let of_table = &self.relations[&table];
+            let (namespace, stem) = (of_table.namespace, key.name(of_table));
+            let schema = of_table.schema.project(columns).map_err(Error::internal)?;
+            let is_free = |name: &String| self.relations.values().all(|it| it.name != *name);
+            let mut names = once(stem.clone()).chain((1..).map(|number| format!("{stem}{number}")));
+            let name = names.find(is_free).unwrap_or_default();
+            self.add(namespace, &name, schema.into()).key = Some(key);
+        }
+        Ok(())
     }
 
     fn add(
@@ -126,6 +156,9 @@ impl Snapshot {
             rows: 0,
             bytes: 0,
             digits: vec![],
+            rules: vec![],
+            has_keys: false,
+            key: None,
         })
     }
 

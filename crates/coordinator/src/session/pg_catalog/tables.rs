@@ -18,18 +18,22 @@ use datafusion_pg_catalog::pg_catalog::{
 use pivotwell_dialect::{CATALOG, is_internal, macro_names, session_state};
 use pivotwell_protocol::{Error, Result};
 
-use super::snapshot::{NAMESPACES, OWNER, Snapshot};
-use super::{activity, functions, view};
+use super::snapshot::{NAMESPACES, OWNER, Relation, Snapshot};
+use super::vectors::VECTORS;
+use super::{activity, functions, keys, view};
 use crate::pg_types::{numeric_modifier, postgres_type, type_modifier, type_size};
 
 /// Those that are the same in every PostgreSQL.
 const CONSTANT: [&str; 5] = ["pg_am", "pg_get_keywords", "pg_language", "pg_tablespace", "pg_type"];
 /// Those that are made for each statement.
-const LIVE: [&str; 10] = [
+const LIVE: [&str; 13] = [
+    "pg_attrdef",
     "pg_attribute",
     "pg_class",
+    "pg_constraint",
     "pg_cursors",
     "pg_database",
+    "pg_index",
     "pg_namespace",
     "pg_prepared_statements",
     "pg_proc",
@@ -38,6 +42,7 @@ const LIVE: [&str; 10] = [
     "pg_stat_activity",
 ];
 const HEAP: i64 = 2;
+const BTREE: i64 = 403;
 const UTF8: i64 = 6;
 const ANY_TYPE: i64 = 2276;
 
@@ -122,10 +127,16 @@ fn plain_types(rows: &RecordBatch) -> datafusion::common::Result<RecordBatch> {
 /// The stock layouts have text for arrays, or lack them. Those of rights and options are NULL here.
 fn with_lists(table: &str, rows: &RecordBatch) -> datafusion::common::Result<RecordBatch> {
     let lists = new_null_array(&DataType::new_list(DataType::Utf8, true), rows.num_rows());
+    let numbers = new_null_array(&DataType::new_list(DataType::Int16, true), rows.num_rows());
     let columns = rows.schema_ref().fields().iter().zip(rows.columns()).map(|(field, values)| {
-        match ["acl", "options", "config"].iter().any(|end| field.name().ends_with(end)) {
-            true => (field.name().as_str(), lists.clone(), true),
-            false => (field.name().as_str(), values.clone(), field.is_nullable()),
+        match field.name().as_str() {
+            name if ["acl", "options", "config"].iter().any(|end| name.ends_with(end)) => {
+                (name, lists.clone(), true)
+            }
+            name if VECTORS.contains(&name) || ["conkey", "confkey"].contains(&name) => {
+                (name, numbers.clone(), true)
+            }
+            name => (name, values.clone(), field.is_nullable()),
         }
     });
     let lacking = ["relacl", "reloptions"].into_iter().filter(|_| table == "pg_class");
@@ -138,8 +149,11 @@ pub type Columns = Vec<(&'static str, ArrayRef)>;
 pub fn read(name: &str, snapshot: &Snapshot) -> Result<RecordBatch> {
     let viewer = &snapshot.viewer;
     let columns = match name {
+        "pg_attrdef" => keys::defaults(snapshot),
         "pg_attribute" => attributes(snapshot),
         "pg_class" => classes(snapshot),
+        "pg_constraint" => keys::constraints(snapshot),
+        "pg_index" => keys::indexes(snapshot),
         "pg_cursors" => vec![("name", texts(&viewer.cursors))],
         "pg_database" => database(),
         "pg_namespace" => vec![
@@ -214,13 +228,19 @@ fn database() -> Columns {
 
 fn classes(snapshot: &Snapshot) -> Columns {
     let all = || snapshot.relations.values();
+    let kind_and_method = |relation: &Relation| match relation {
+        Relation { key: Some(_), .. } => ("i", BTREE),
+        Relation { definition: Some(_), .. } => ("v", 0),
+        _ => ("r", HEAP),
+    };
     vec![
         ("oid", numbers(snapshot.relations.keys().copied())),
         ("relname", texts(all().map(|it| &it.name))),
         ("relnamespace", numbers(all().map(|it| it.namespace.0))),
         ("relowner", numbers(all().map(|it| it.owner))),
-        ("relkind", texts(all().map(|it| if it.definition.is_some() { "v" } else { "r" }))),
-        ("relam", numbers(all().map(|it| if it.definition.is_some() { 0 } else { HEAP }))),
+        ("relkind", texts(all().map(|it| kind_and_method(it).0))),
+        ("relam", numbers(all().map(|it| kind_and_method(it).1))),
+        ("relhasindex", numbers(all().map(|it| it.has_keys))),
         ("reltuples", numbers(all().map(|it| it.rows as i64))),
         ("relnatts", numbers(all().map(|it| it.schema.fields().len() as i64))),
         ("relpersistence", texts(["p"])),
@@ -241,6 +261,8 @@ fn attributes(snapshot: &Snapshot) -> Columns {
             _ => type_modifier(field.data_type()),
         }
     });
+    let rules =
+        || all().map(|(oid, (_, number))| snapshot.relations[&oid].rules.get(number as usize - 1));
     vec![
         ("attrelid", numbers(all().map(|(oid, _)| oid))),
         ("attname", texts(all().map(|(_, (field, _))| field.name()))),
@@ -249,6 +271,8 @@ fn attributes(snapshot: &Snapshot) -> Columns {
         ("atttypmod", numbers(modifiers)),
         ("attlen", numbers(types().map(|it| type_size(&postgres_type(it))))),
         ("attndims", numbers(types().map(|it| postgres_type(it).name().starts_with('_')))),
+        ("attnotnull", numbers(rules().map(|rule| rule.is_some_and(|it| it.required)))),
+        ("atthasdef", numbers(rules().map(|rule| rule.is_some_and(|it| it.default.is_some())))),
         ("attstorage", texts(["p"])),
         ("attislocal", numbers([true])),
         ("attidentity", texts([""])),

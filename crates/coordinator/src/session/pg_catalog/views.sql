@@ -2,8 +2,8 @@
 
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT n.nspname AS schemaname, c.relname AS tablename, pg_get_userbyid(c.relowner) AS tableowner,
-       NULL::text AS tablespace, false AS hasindexes, false AS hasrules, false AS hastriggers,
-       false AS rowsecurity
+       NULL::text AS tablespace, c.relhasindex AS hasindexes, false AS hasrules,
+       false AS hastriggers, false AS rowsecurity
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.relkind = 'r';
 
@@ -14,8 +14,11 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.relkind = 'v';
 
 CREATE VIEW pg_catalog.pg_indexes AS
-SELECT '' AS schemaname, '' AS tablename, '' AS indexname, '' AS tablespace, '' AS indexdef
-WHERE false;
+SELECT n.nspname AS schemaname, t.relname AS tablename, k.conname AS indexname,
+       NULL::text AS tablespace, pg_get_indexdef(k.conindid) AS indexdef
+FROM pg_constraint k
+JOIN pg_class t ON t.oid = k.conrelid
+JOIN pg_namespace n ON n.oid = t.relnamespace;
 
 CREATE VIEW pg_catalog.pg_stat_user_tables AS
 SELECT c.oid AS relid, n.nspname AS schemaname, c.relname, c.reltuples::bigint AS n_live_tup,
@@ -44,7 +47,7 @@ SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname
        NULL::text AS user_defined_type_name, 'NO' AS is_insertable_into, 'NO' AS is_typed,
        NULL::text AS commit_action
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-WHERE has_table_privilege(c.oid, 'SELECT');
+WHERE c.relkind <> 'i' AND has_table_privilege(c.oid, 'SELECT');
 
 CREATE VIEW information_schema.views AS
 SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name,
@@ -55,7 +58,7 @@ WHERE c.relkind = 'v' AND has_table_privilege(c.oid, 'SELECT');
 
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name,
-       a.attname AS column_name, a.attnum::int AS ordinal_position, NULL::text AS column_default,
+       a.attname AS column_name, a.attnum::int AS ordinal_position, d.adbin AS column_default,
        CASE WHEN a.attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
        CASE WHEN a.attndims > 0 THEN 'ARRAY' ELSE format_type(t.oid, NULL) END AS data_type,
        NULL::int AS character_maximum_length, NULL::int AS character_octet_length,
@@ -77,7 +80,8 @@ FROM pg_attribute a
 JOIN pg_class c ON c.oid = a.attrelid
 JOIN pg_namespace n ON n.oid = c.relnamespace
 JOIN pg_type t ON t.oid = a.atttypid
-WHERE has_table_privilege(c.oid, 'SELECT');
+LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
+WHERE c.relkind <> 'i' AND has_table_privilege(c.oid, 'SELECT');
 
 CREATE VIEW information_schema.routines AS
 SELECT current_database() AS specific_catalog, 'pg_catalog' AS specific_schema,
@@ -91,21 +95,34 @@ SELECT NULL::text AS character_set_catalog, NULL::text AS character_set_schema,
        'UTF8' AS character_set_name, 'UCS' AS character_repertoire, 'UTF8' AS form_of_use;
 
 CREATE VIEW information_schema.table_constraints AS
-SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name,
-       '' AS table_catalog, '' AS table_schema, '' AS table_name, '' AS constraint_type,
-       '' AS is_deferrable, '' AS initially_deferred, '' AS enforced
-WHERE false;
+SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
+       k.conname AS constraint_name, current_database() AS table_catalog,
+       n.nspname AS table_schema, t.relname AS table_name,
+       CASE k.contype WHEN 'p' THEN 'PRIMARY KEY' ELSE 'UNIQUE' END AS constraint_type,
+       'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced,
+       CASE k.contype WHEN 'u' THEN 'YES' END AS nulls_distinct
+FROM pg_constraint k
+JOIN pg_class t ON t.oid = k.conrelid
+JOIN pg_namespace n ON n.oid = t.relnamespace;
 
 CREATE VIEW information_schema.key_column_usage AS
-SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name,
-       '' AS table_catalog, '' AS table_schema, '' AS table_name, '' AS column_name,
-       0 AS ordinal_position, 0 AS position_in_unique_constraint
-WHERE false;
+SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
+       k.conname AS constraint_name, current_database() AS table_catalog,
+       n.nspname AS table_schema, t.relname AS table_name, a.attname AS column_name,
+       a.attnum::int AS ordinal_position, NULL::int AS position_in_unique_constraint
+FROM pg_constraint k
+JOIN pg_class t ON t.oid = k.conrelid
+JOIN pg_namespace n ON n.oid = t.relnamespace
+JOIN pg_attribute a ON a.attrelid = k.conindid;
 
 CREATE VIEW information_schema.constraint_column_usage AS
-SELECT '' AS table_catalog, '' AS table_schema, '' AS table_name, '' AS column_name,
-       '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name
-WHERE false;
+SELECT current_database() AS table_catalog, n.nspname AS table_schema, t.relname AS table_name,
+       a.attname AS column_name, current_database() AS constraint_catalog,
+       n.nspname AS constraint_schema, k.conname AS constraint_name
+FROM pg_constraint k
+JOIN pg_class t ON t.oid = k.conrelid
+JOIN pg_namespace n ON n.oid = t.relnamespace
+JOIN pg_attribute a ON a.attrelid = k.conindid;
 
 CREATE VIEW information_schema.referential_constraints AS
 SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name,

@@ -260,7 +260,8 @@ fn list_number(listed: &ListedFile) -> Option<usize> {
 
 fn outline(table: &Table, layout: Option<Layout>) -> Outline {
     let (name, schema) = (table.definition.name.clone(), Rules::left_out(&table.definition.schema));
-    let roundings = layout.map(|it| it.constraints.conversions.roundings).unwrap_or_default();
+    let layout = layout.unwrap_or_default();
+    let roundings = layout.constraints.conversions.roundings.clone();
     let digits = roundings.into_iter().zip(schema.fields()).map(|(rounding, field)| {
         match (rounding, field.data_type()) {
             (Rounding::Within { precision, scale }, _) => Some((precision, scale)),
@@ -272,7 +273,14 @@ fn outline(table: &Table, layout: Option<Layout>) -> Outline {
         }
     });
     let digits = digits.collect();
-    Outline { name, schema, rows: table.statistics.rows, bytes: table.statistics.bytes, digits }
+    Outline {
+        name,
+        schema,
+        rows: table.statistics.rows,
+        bytes: table.statistics.bytes,
+        digits,
+        layout,
+    }
 }
 
 fn if_new<T>(latest: &Arc<T>, sent: &mut Weak<T>) -> Option<Arc<T>> {

@@ -1,0 +1,130 @@
+//! The keys and defaults of stored tables, as `pg_index`, `pg_constraint` and `pg_attrdef` show them.
+//!
+//! Tools find a key through its index, so each key is shown with one, although none is stored. A
+//! constraint has the oid and the name of its index.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, ListArray};
+use arrow::datatypes::Int16Type;
+use itertools::Itertools;
+use pivotwell_dialect::quote_name;
+
+use super::snapshot::{Relation, Snapshot};
+use super::tables::{Columns, numbers, texts};
+
+/// What a relation has if it is the index of a key.
+pub struct Key {
+    /// The oid of its table.
+    pub table: i32,
+    /// Their positions in the table, from 0.
+    pub columns: Vec<usize>,
+    pub is_primary: bool,
+}
+
+impl Key {
+    /// As PostgreSQL names a key that was given no name.
+    pub fn name(&self, table: &Relation) -> String {
+        match self.is_primary {
+            true => format!("{}_pkey", table.name),
+            false => format!("{}_{}_key", table.name, self.column_names(table).join("_")),
+        }
+    }
+
+    fn column_names<'a>(&'a self, table: &'a Relation) -> impl Iterator<Item = &'a String> {
+        self.columns.iter().map(|&at| table.schema.field(at).name())
+    }
+}
+
+fn quoted_columns(index: &Relation) -> Vec<String> {
+    index.schema.fields().iter().map(|field| quote_name(field.name())).collect()
+}
+
+/// For `pg_get_constraintdef`.
+pub fn constraint_definition(index: &Relation) -> Option<String> {
+    let kind = if index.key.as_ref()?.is_primary { "PRIMARY KEY" } else { "UNIQUE" };
+    Some(format!("{kind} ({})", quoted_columns(index).join(", ")))
+}
+
+/// For `pg_get_indexdef`. A `column` from 1 asks only for the name of that column.
+pub fn index_definition(snapshot: &Snapshot, index: &Relation, column: usize) -> Option<String> {
+    let (table, columns) = (&snapshot.relations[&index.key.as_ref()?.table], quoted_columns(index));
+    if let Some(at) = column.checked_sub(1) {
+        return Some(columns.get(at).cloned().unwrap_or_default());
+    }
+    Some(format!(
+        "CREATE UNIQUE INDEX {} ON {}.{} USING btree ({})",
+        quote_name(&index.name),
+        table.namespace.1,
+        quote_name(&table.name),
+        columns.join(", ")
+    ))
+}
+
+fn all_keys(snapshot: &Snapshot) -> impl Iterator<Item = (i32, &Relation, &Key)> {
+    snapshot.relations.iter().filter_map(|(oid, index)| Some((*oid, index, index.key.as_ref()?)))
+}
+
+/// For each key, a list with the `item` of each of its columns' positions.
+fn lists(snapshot: &Snapshot, item: fn(usize) -> usize) -> ArrayRef {
+    let items = |key: &Key| key.columns.iter().map(|&at| Some(item(at) as i16)).collect_vec();
+    let lists = all_keys(snapshot).map(|(.., key)| Some(items(key)));
+    Arc::new(ListArray::from_iter_primitive::<Int16Type, _, _>(lists))
+}
+
+pub fn indexes(snapshot: &Snapshot) -> Columns {
+    let all = || all_keys(snapshot);
+    let widths = numbers(all().map(|(.., key)| key.columns.len() as i64));
+    vec![
+        ("indexrelid", numbers(all().map(|(oid, ..)| oid))),
+        ("indrelid", numbers(all().map(|(.., key)| key.table))),
+        ("indnatts", widths.clone()),
+        ("indnkeyatts", widths),
+        ("indisprimary", numbers(all().map(|(.., key)| key.is_primary))),
+        ("indkey", lists(snapshot, |at| at + 1)),
+        ("indoption", lists(snapshot, |_| 0)),
+        ("indclass", lists(snapshot, |_| 0)),
+        ("indcollation", lists(snapshot, |_| 0)),
+        ("indisunique", numbers([true])),
+        ("indimmediate", numbers([true])),
+        ("indisvalid", numbers([true])),
+        ("indisready", numbers([true])),
+        ("indislive", numbers([true])),
+    ]
+}
+
+pub fn constraints(snapshot: &Snapshot) -> Columns {
+    let all = || all_keys(snapshot);
+    let oids = numbers(all().map(|(oid, ..)| oid));
+    vec![
+        ("oid", oids.clone()),
+        ("conindid", oids),
+        ("conname", texts(all().map(|(_, index, _)| &index.name))),
+        ("connamespace", numbers(all().map(|(_, index, _)| index.namespace.0))),
+        ("contype", texts(all().map(|(.., key)| if key.is_primary { "p" } else { "u" }))),
+        ("conrelid", numbers(all().map(|(.., key)| key.table))),
+        ("conkey", lists(snapshot, |at| at + 1)),
+        ("convalidated", numbers([true])),
+        ("conislocal", numbers([true])),
+        ("connoinherit", numbers([true])),
+        ("contypid", numbers([0])),
+        ("conparentid", numbers([0])),
+        ("confrelid", numbers([0])),
+    ]
+}
+
+/// `adbin` is the default as it was written, which `pg_get_expr` returns.
+pub fn defaults(snapshot: &Snapshot) -> Columns {
+    let all = || {
+        snapshot.relations.iter().flat_map(|(oid, table)| {
+            let rules = table.rules.iter().zip(1_i64..);
+            rules.filter_map(|(rule, number)| Some((*oid, number, rule.default.as_ref()?)))
+        })
+    };
+    vec![
+        ("oid", numbers(1..=all().count() as i64)),
+        ("adrelid", numbers(all().map(|(table, ..)| table))),
+        ("adnum", numbers(all().map(|(_, number, _)| number))),
+        ("adbin", texts(all().map(|(.., written)| written))),
+    ]
+}
