@@ -40,6 +40,8 @@ workers of one slot, in the `quick` build, on a machine with three times as much
 | Distinct counts | 9.87 | 10.12 | `Aggregate to distinct rows by …`, 2.81 |
 | A shuffle join | 5.81 | 5.99 | |
 
+An optimized build named the same steps, and its six sums were 1% to 3% short.
+
 ## What it costs
 
 The machine was too busy to time: the old program took 18.0 s of processor time for the same queries once, and 25.5 s the next time.
@@ -51,9 +53,10 @@ Their price is set against the processor time of the *optimized* old program, wh
 | Every third TPC-DS query, scale 1 | 164,619 | 45,171 | 21 ms | 0.15% of 14.1 s |
 | 20 filtered sums of 6 million rows | 55,329 | 12,942 | 6.5 ms | 0.24% of 2.7 s |
 
-In `perf record` of the workers on those TPC-DS queries, the new functions and the clocks had 0.67% of the samples,
-against 0.17% for the clocks before. That is in the `quick` build, and leaves out what the new functions call.
-The coordinator's share, the cost to a query of a few milliseconds, and an optimized build were not measured.
+In `perf record` of the workers on those TPC-DS queries, the new functions and the clocks had 0.35% of the samples in an
+optimized build, against 0.20% for the clocks before. In the `quick` build it was 0.67% against 0.17%. That leaves out
+what the new functions call, and any that were inlined. The coordinator's share, and the cost to a query of a few
+milliseconds, were not measured.
 
 ## Adding it up
 
