@@ -33,6 +33,7 @@ journal had as many rows as the client, so its ticket looked right. A count says
 | Rule 3 | 1,126 | 1 |
 | Rule 4 | 16 | 9 |
 
+The next 60,000 seeds gave no wrong row. One of them, 12,201, broke the simulated client, which read on after its query had ended.
 `tests/bugs/test_lost_journal.py` has the real programs, with a real failover.
 
 **A mistake on the way.** A new owner asked for its first save before it had looked whether the journal was empty, and so never began a query whose

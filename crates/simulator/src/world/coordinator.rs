@@ -215,7 +215,8 @@ impl World {
         let query = term.query;
         let (account, witness) =
             (&mut self.accounts[query.index()], &mut self.witnesses[query.index()]);
-        if account.reading != Some((at, term.epoch)) {
+        // After a failover, a read of an earlier term with the same epoch may come after the end.
+        if account.reading != Some((at, term.epoch)) || witness.ended {
             return Ok(());
         }
         let lacking = ((through.0 / witness.case.weight) as usize).saturating_sub(witness.received);
