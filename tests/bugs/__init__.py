@@ -12,16 +12,12 @@ import pytest
 on_each_catalog = pytest.mark.parametrize("catalog", ["sqlite", "postgres"])
 
 
-def known_issue(
-    symptom: str, strict: bool = True, *, fails_with: str | None = None
-) -> pytest.MarkDecorator:
+def known_issue(symptom: str, *, fails_with: str, strict: bool = True) -> pytest.MarkDecorator:
     """Expects a test to fail in one way. Any other failure, and any in a fixture, is a real one.
 
     `fails_with` is a regular expression that is searched for in the exception as `describe` writes
     it. Not `strict` is for a test that passes when chance hides its bug.
     """
-    if fails_with is None:
-        return pytest.mark.xfail(reason=symptom, strict=strict)
 
     def is_expected(error: BaseException) -> bool:
         is_in_the_test = os.environ.get("PYTEST_CURRENT_TEST", "").endswith("(call)")

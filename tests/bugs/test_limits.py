@@ -180,7 +180,10 @@ def test_p26_a_catalog_that_alone_is_left_gives_no_old_answer(cluster, tmp_path)
     ask_an_old_catalog_that_alone_is_left(cluster, tmp_path / "old.db", Path.rename)
 
 
-@known_issue("a catalog that is rolled back in place while every node is emptied is believed")
+@known_issue(
+    "a catalog that is rolled back in place while every node is emptied is believed",
+    fails_with=r"assert \[\(1,\)\] == \[\(2,\)\]",
+)
 def test_p26_nor_does_one_that_is_rolled_back_in_place(cluster, tmp_path):
     """The file keeps its time of birth, as in a disk's snapshot."""
     ask_an_old_catalog_that_alone_is_left(cluster, tmp_path / "old.db", shutil.copyfile)
