@@ -1,4 +1,4 @@
-# q132: grouping sets take a `timestamp` and its cast to `timestamp(6)` for one key (open)
+# q132: grouping sets take a `timestamp` and its cast to `timestamp(6)` for one key
 
 **How it shows.** `GROUP BY GROUPING SETS ((at), (at::timestamp(6)))` shows the value twice in each row. PostgreSQL has two keys, and so a NULL
 in each row. The reverse held for a `name[]` and its cast to `name[]`, as a tester found: `operand_of` did not know the steps of that cast.
@@ -14,6 +14,9 @@ By reading, the same holds for the precision of a stored `time(p)`, which only t
 declared `timestamp(6)` and its cast to that type became two keys. So it was dropped. Stored columns need a mark too, and those that exist have none.
 Such a mark was not tried.
 
-**Test.** `test_q132_…` in `tests/bugs/test_statements.py`. That of `timestamp(6)` is expected to fail.
+**Test.** `test_q132_…` in `tests/bugs/test_statements.py`.
 
 **Second try,** by a tester. Casts of `name[]` and `varchar[]` in grouping sets, `ROLLUP` and `CUBE` held. The shared column of `USING` and its side's column are still miscounted as keys where a `time(p)` meets another precision, or a plain `numeric` a declared one.
+
+**Fix, of the rest.** With [one declared type](../declared-types.md), a stored column and a cast both state their precision. A column that an earlier version made counts as `timestamp`.
+`test_q132_…` in `tests/bugs/test_declared_types.py` tries each pair of precisions of `timestamp`, `timestamptz` and `time`.

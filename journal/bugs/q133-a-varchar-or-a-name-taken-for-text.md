@@ -1,4 +1,4 @@
-# q133: a `varchar` or a `name` is taken for `text` after a few rare choices (open for a parameter)
+# q133: a `varchar` or a `name` is taken for `text` after a few rare choices
 
 **How it shows.** `'a '` of a `varchar` is unequal to `'a'` of a `char(4)` if it comes out of `VALUES (v), (c)`, or out of `(SELECT $1)`. A column that
 `CREATE TABLE AS` makes of `coalesce(a_name, a_text)` does not cut later rows to 63 bytes.
@@ -15,6 +15,9 @@ A `coalesce` that starts with a `name` is one, and cuts the texts after it. Nobo
 `(SELECT $1)`, and breaks two cases that are right today: a parameter of `text`, and `(SELECT 'a ')`. So it was dropped. A parameter would have to
 carry its declared type beside Arrow's, from both `PREPARE` and the protocol. That was not tried.
 
-**Test.** `test_q133_…` in `tests/bugs/test_statements.py`. That of the parameter is expected to fail.
+**Test.** `test_q133_…` in `tests/bugs/test_statements.py`.
 
 **Second try,** by a tester. About 1,600 statements over pairs of texts. Still wrong: a `varchar` after a `NULL` or a quoted constant in a set operation or `VALUES` is taken for text, `coalesce` of a name does not cut if it also has a constant, and a padded constant that comes first in `INTERSECT` or `EXCEPT` does not match a `char(n)`. Newly wrong: a set operation of a `varchar` and a `name` can be taken for a `varchar`. That is q139.
+
+**Fix, of the rest.** With [one declared type](../declared-types.md), a parameter carries its type from `PREPARE` and from the protocol. `test_q133_…` in
+`tests/bugs/test_declared_types.py` binds each type of text in each place.

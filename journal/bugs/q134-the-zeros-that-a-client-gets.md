@@ -1,4 +1,4 @@
-# q134: where scales meet, the client gets other trailing zeros (open)
+# q134: where scales meet, the client gets other trailing zeros
 
 **How it shows.** `unnest(ARRAY[k::numeric(5, 2), 1.5])` gives 1.50, where PostgreSQL has 1.5. The number is the same, and its cast to text is right.
 
@@ -12,4 +12,14 @@ over 3 million rows took 1.8 s instead of 0.07 s (three runs each, in a lightly 
 ordinary reports, and there was no time to run the suites of memory, faults and timing on it. So it was not kept, though it is a fix: it is
 `keeps_zeros = true` in `typing::resolve`. Doing so only for the values that reach the client was not tried.
 
-**Test.** `test_q134_…` in `tests/bugs/test_statements.py`, expected to fail.
+**Test.** `test_q134_…` in `tests/bugs/test_statements.py`.
+
+**Fix.** Only the outermost select list keeps each value's zeros, with the set operations, `VALUES` and derived tables that pass rows straight to it (`typing/shown.rs`).
+A query of no table does so everywhere. Under `ORDER BY … LIMIT`, such an item is computed after the limit, from its operands. So aggregates, conditions and the rows that are only
+sorted stay decimals, which a test checks in their plans. An Arrow column has one scale anyway, and a plain `numeric` would leave with 20 decimals. So Parquet keeps its types,
+and so does Flight SQL unless the client takes `exact` numerics, as the shell does.
+
+**Cost.** Each such value that reaches the client is computed as a plain `numeric`. So is each row under a `DISTINCT` or a set operation of such values, and under a `LIMIT` whose item
+has a subquery or is unnested. Nothing was timed.
+
+**Left,** in `docs/dialect.md`: a choice inside an aggregate, a window, a grouping key, `DISTINCT ON` or any other subquery has the longest scale.

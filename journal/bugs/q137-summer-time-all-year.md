@@ -1,4 +1,4 @@
-# q137: a POSIX zone with summer time all year differs from PostgreSQL's at New Year (open)
+# q137: a POSIX zone with summer time all year differs from PostgreSQL's at New Year
 
 **How it shows.** In `EST5EDT,0/0,J365/25`, 00:00 of 1 January is 04:00 UTC, and in PostgreSQL 05:00.
 
@@ -8,4 +8,6 @@
 
 **Tried.** Nothing. Ours is what the zone means, so it was left, but the documents promise PostgreSQL's answer.
 
-**Test.** `test_q137_…` in `tests/bugs/test_remainders.py`, which is expected to fail.
+**Test.** `test_q137_…` in `tests/bugs/test_remainders.py`.
+
+**Settled.** It is a documented difference, in `docs/dialect.md`, and no longer a known issue. Its test asserts the answers that PostgreSQL gives for `UTC+4`.

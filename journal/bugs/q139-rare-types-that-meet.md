@@ -1,4 +1,4 @@
-# q139: a few rare types meet otherwise than in PostgreSQL (open)
+# q139: a few rare types meet otherwise than in PostgreSQL
 
 **How it shows.** Three cases were right before the fixes of q117, q119 and q133:
 
@@ -13,6 +13,10 @@ operation is taken for text. And `coalesce` of a `name`, a text and a constant i
 
 **Cause.** By reading: a declared `numeric(38, 20)` has the very type of a plain one, and the marks of `varchar` and `name` are handed on by each construct in its own way.
 
-**Tried.** No fix. Those fixes were not undone, since what they mend is commoner.
+**Tried at first.** No fix. Those fixes were not undone, since what they mend is commoner.
 
-**Test.** `test_q139_…` in `tests/bugs/test_remainders.py`, expected to fail.
+**Test.** `test_q139_…` in `tests/bugs/test_remainders.py`.
+
+**Its test was broken.** All eight cases failed in their setup, with 53000: two copies on one worker. With one copy, the earlier program gave seven wrong answers and one error 42803.
+
+**Fix.** [One declared type](../declared-types.md), and one rule for where types meet. `USING` follows PostgreSQL: the shared column is a side's own only if that has the type and the modifier of both.
