@@ -48,6 +48,7 @@ def test_q117_a_copied_number_keeps_its_scale(agree, sql):
 
 USES = {
     "compared": "SELECT c = $1, $1 IN (c, 'z'), v = $1 FROM codes ORDER BY c",
+    "list": "SELECT c IN ($1, 'z'), c IN ($1), c = ANY (ARRAY[$1]) FROM codes ORDER BY c",
     "subquery": "SELECT (SELECT $1) = c, $1 IN (SELECT c FROM codes) FROM codes ORDER BY c",
     "choice": "SELECT concat(coalesce($1, c), '|'), coalesce($1, c) = 'a' FROM codes ORDER BY c",
     "union": """SELECT concat(k, '|'), k = 'a'::char(2)
@@ -91,11 +92,21 @@ def test_q133_a_client_can_declare_the_type_that_it_was_told(referee, ours, test
     assert answer(ours) == answer(referee) == (answer(referee)[0], [(b"a ",)])
 
 
+@pytest.mark.parametrize("oid", [0, 1009, 1014, 1015], ids=["none", "text", "bpchar", "varchar"])
+def test_q133_a_list_of_texts_has_its_type_and_is_tested_in_the_scan(referee, ours, oid):
+    sql, values = b"SELECT v FROM codes WHERE c = ANY ($1) ORDER BY c", [b'{"a ",b}']
+    answers = [printed(it.pgconn.exec_params(sql, values, [oid])) for it in (ours, referee)]
+    assert answers[0] == answers[1]
+    plan = printed(ours.pgconn.exec_params(b"EXPLAIN " + sql, values, [oid]))
+    assert b"OR c = 'b'" in b"".join(line for (line,) in plan)
+
+
 @pytest.mark.parametrize("declared", ["text", "varchar"])
 @pytest.mark.parametrize(
     "test, value",
     [("id = $1", "2"), ("o = $1 AND id = 2", "f"), ("ts = $1", "2025-03-09 02:30")]
     + [("coalesce($1, n) = n AND id = 2", "2.5"), ("id IN ($1, 99)", "2")]
+    + [("$1 = ANY (ARRAY[1, 2]) AND id = 2", "2"), ("ARRAY[id] = $1", "{2}")]
     + [("id = CASE WHEN true THEN $1 ELSE 0 END", "2"), ("id BETWEEN $1 AND 2", "2")],
 )
 def test_q133_a_parameter_of_text_is_still_read_as_the_type_that_it_meets(
@@ -104,6 +115,18 @@ def test_q133_a_parameter_of_text_is_still_read_as_the_type_that_it_meets(
     """JDBC declares every string a `varchar`. PostgreSQL refuses these."""
     sql = f"SELECT id FROM t, (SELECT c AS code FROM codes LIMIT 1) z WHERE {test}".encode()
     assert printed(ours.pgconn.exec_params(sql, [value.encode()], [OIDS[declared]])) == [(b"2",)]
+
+
+def test_q133_a_list_of_varchar_is_still_read_as_the_array_that_it_meets(ours):
+    sql = b"SELECT DISTINCT id FROM t, codes WHERE ARRAY[id, 7] = $1"
+    assert printed(ours.pgconn.exec_params(sql, [b"{2,7}"], [1015])) == [(b"2",)]
+
+
+def test_q139_an_instant_among_the_texts_of_a_view_keeps_its_authors_zone(ours):
+    ours.execute("""SET TIME ZONE 'Asia/Tokyo'; CREATE VIEW listed AS SELECT id FROM t
+        WHERE ts AT TIME ZONE 'UTC' = ANY (ARRAY['2025-03-09 10:30', '2000-01-01']);
+        SET TIME ZONE 'UTC'""")
+    assert ours.execute("SELECT * FROM listed").fetchall() == [(1,)]
 
 
 @pytest.mark.parametrize("join", ["JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"])
@@ -136,6 +159,10 @@ def test_q139_except_drops_the_copies_that_its_conversion_makes(agree, sql):
     null="SELECT concat(CASE WHEN v = 'b' THEN c ELSE NULL::text END, '|') FROM codes ORDER BY 1",
     greatest=f"SELECT length(greatest(v, '{LONG}', 'a'::name)) FROM codes",
     case=f"SELECT length(CASE WHEN v = 'b' THEN '{LONG}' ELSE v::name END) FROM codes ORDER BY 1",
+    listed="SELECT c IN ('a '::text, 'z'), c IN ('a ', 'z') FROM codes ORDER BY c",
+    array="""SELECT c = ANY (ARRAY['a ', 'z']), c <> ALL (ARRAY['a '::text, 'z']),
+        c = ANY ('{"a "}'), c = ANY (ARRAY['a '::varchar, 'z']),
+        c = ANY (ARRAY['a '::bpchar, 'z']) FROM codes ORDER BY c""",
     looked_up="SELECT 'a ' IN (SELECT c FROM codes)",
 )
 def test_q139_texts_meet_by_one_rule(agree, sql):
@@ -154,6 +181,8 @@ def test_q139_texts_meet_by_one_rule(agree, sql):
     distinct="SELECT DISTINCT coalesce(n, 7) FROM t ORDER BY 1 LIMIT 9",
     union="SELECT n FROM t WHERE id = 1 UNION SELECT id FROM u ORDER BY 1",
     less="SELECT id FROM u EXCEPT SELECT n FROM t ORDER BY 1",
+    renamed="SELECT coalesce(n, 0) AS n FROM t WHERE id = 4 EXCEPT SELECT n FROM t WHERE id = 1",
+    derived="WITH w AS (SELECT id, coalesce(n, 0) FROM t) SELECT * FROM w ORDER BY 1",
     constants="SELECT * FROM (VALUES (1.5), (2.25), (3)) v ORDER BY 1",
     shared="SELECT k FROM (SELECT id FROM u) l (k) LEFT JOIN (SELECT n FROM t) r (k) USING (k) "
     "WHERE k < 3 ORDER BY 1",
@@ -164,6 +193,8 @@ def test_q134_the_outermost_select_list_keeps_each_values_zeros(referee, ours, s
 
 @cases(
     total="SELECT sum(CASE WHEN o THEN n ELSE 0 END) FROM t",
+    derived="SELECT sum(k) FROM (SELECT coalesce(n, 0) AS k FROM t) z",
+    first="SELECT id FROM (SELECT id, coalesce(n, 0) AS k FROM t) z ORDER BY k LIMIT 2",
     condition="SELECT id FROM t WHERE coalesce(n, 0) > 1",
     key="SELECT id FROM t ORDER BY coalesce(n, 0) LIMIT 2",
 )

@@ -407,7 +407,9 @@ impl<'a> Typing<'a> {
         }
         Ok(match expr {
             Expr::Literal(text, Some(mark))
-                if !self.keeps_text_types && SqlType::in_metadata(&mark).is_some() =>
+                if !self.keeps_text_types
+                    && mark.len() == 1
+                    && SqlType::in_metadata(&mark).is_some() =>
             {
                 lit(text)
             }

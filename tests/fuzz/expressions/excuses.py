@@ -200,6 +200,14 @@ def _more_overloads(case: Case) -> bool:
     return any(re.match(pattern, case.theirs.message) for pattern in lacking)
 
 
+def _wide_dimension(case: Case) -> bool:
+    """Ours must be the answer for an `integer`, or NULL for a dimension that no array has."""
+    if not re.match(r"function array_(upper|lower)\(.*\[\], bigint\)", case.theirs.message):
+        return False
+    is_huge = re.search(r"\d{11}", case.sql) and case.ours.rows == (None,)
+    return bool(is_huge) or case.is_as(case.sql.replace("::int8", "::int4"))
+
+
 def _unread_nul(case: Case) -> bool:
     return case.theirs.state == "22P05" and bool(re.search(r"<json>", case.form.sql))
 
@@ -224,6 +232,7 @@ EXCUSES: dict[str, Callable[[Case], bool]] = {
     "reach the client as `text`": _text_types,
     "`1` and `1.0` in `jsonb`": _equal_documents,
     "Some calls work that PostgreSQL lacks": _more_overloads,
+    "a `bigint` can stand for a count": _wide_dimension,
     "only where that string is read": _unread_nul,
     "wrong in two ways": _two_faults,
     "may hold lists that are NULL or differ in length": _lists_of_lists,

@@ -133,6 +133,7 @@ impl Binder<'_> {
     /// Binds the operands whose literal depends on what takes them.
     fn bind_operands(&self, expr: &mut Expr) -> Result<()> {
         inexact::bind(expr, self.parameters)?;
+        texts::bind_open_list(expr, self.parameters)?;
         texts::bind(texts::operands_that_meet(expr), self.parameters)?;
         if let Some(escape) = escape_of(expr) {
             *escape = match parameter(&Expr::value(escape.clone()), self.parameters)? {

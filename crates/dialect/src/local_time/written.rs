@@ -32,8 +32,13 @@ pub fn origin(zone: &Zone, times: StartTimes) -> String {
 pub fn written_in(plan: LogicalPlan, origin: &str) -> Result<LogicalPlan> {
     let mark = FieldMetadata::from(BTreeMap::from([(WRITTEN_IN.to_owned(), origin.to_owned())]));
     let marked = |part: &Expr| match part {
-        Expr::Literal(value @ ScalarValue::Utf8(Some(text)), None) if may_be_time(text) => {
-            Some(Expr::Literal(value.clone(), Some(mark.clone())))
+        Expr::Literal(value @ ScalarValue::Utf8(Some(text)), own)
+            if origin_of(part).is_none() && may_be_time(text) =>
+        {
+            Some(Expr::Literal(
+                value.clone(),
+                FieldMetadata::merge_options(own.as_ref(), Some(&mark)),
+            ))
         }
         _ => None,
     };

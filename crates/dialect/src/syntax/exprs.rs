@@ -163,7 +163,7 @@ pub fn typed_as(value: Expr, declared: SqlType) -> Expr {
 }
 
 /// The value of a parameter of `text` or `varchar` is a quoted constant in [`typed_as`].
-fn is_quoted(operand: &Expr) -> bool {
+pub fn is_quoted(operand: &Expr) -> bool {
     match operand {
         Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
             if let [FunctionArg::Unnamed(FunctionArgExpr::Expr(value)), _] = &list.args[..] =>

@@ -82,6 +82,9 @@ pub fn expand(expr: &mut Expr) -> Result<()> {
             None
         }
         Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } => {
+            if let Expr::Array(written) = &mut **right {
+                mark_texts(&mut written.elem);
+            }
             read_array(right)?;
             None
         }
@@ -257,6 +260,21 @@ pub fn quoted(expr: &Expr) -> Option<&str> {
         Value::SingleQuotedString(text) | Value::EscapedStringLiteral(text) => Some(text),
         Value::DollarQuotedString(quoted) => Some(&quoted.value),
         _ => None,
+    }
+}
+
+/// An array of quoted constants is one of `text`. Its items must stay that when `= ANY` becomes `IN`, whose
+/// constants take the type of what is looked up.
+fn mark_texts(items: &mut Vec<Expr>) {
+    let text = |item: &Expr| {
+        let constant = match item {
+            Expr::Cast { expr, data_type: DataType::Text, .. } => expr,
+            other => other,
+        };
+        quoted(constant).map(|_| super::typed_as(constant.clone(), crate::BaseType::Text.into()))
+    };
+    if let Some(texts) = items.iter().map(text).collect() {
+        *items = texts;
     }
 }
 

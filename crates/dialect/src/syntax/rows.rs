@@ -9,9 +9,10 @@ use datafusion::sql::sqlparser::ast::{
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::visit_expressions;
 
+use super::exprs::is_quoted;
 use super::exprs::{binary, call, unnamed};
 use super::tables::all_of;
-use crate::functions::ROW;
+use crate::functions::{ROW, TO_CHARACTER};
 
 /// Where rows are compared, `ROW(a, b)` is `(a, b)`. The planner would make a struct of it, whose
 /// NULLs compare as values.
@@ -142,7 +143,9 @@ fn is_of_numbers(operand: &Expr, items: &[Expr]) -> bool {
     };
     let is_open = |it: &Expr| {
         matches!(it, Expr::Tuple(_))
-            || super::macros::quoted(it).is_some()
+            || is_quoted(it)
+            // Its number is a width.
+            || matches!(it, Expr::Function(cast) if cast.name.to_string() == TO_CHARACTER.name())
             || has(it, |value| matches!(value, Value::Placeholder(_)))
     };
     !is_open(operand)

@@ -79,6 +79,11 @@ pub fn is_quoted(expr: &Expr) -> bool {
 /// Whether the value has no type of its own. `'{1,2}'` has been respelled as an array by now.
 pub fn is_untyped(expr: &Expr, data_type: &DataType) -> bool {
     match expr {
+        _ if let Some((texts, _)) = crate::functions::as_typed(expr)
+            && data_type.is_nested() =>
+        {
+            is_untyped(texts, data_type)
+        }
         Expr::ScalarFunction(call) if call.name() == "make_array" => {
             call.args.iter().all(|item| item.as_literal().is_some())
                 && matches!(data_type, DataType::List(item) if *item.data_type() == DataType::Utf8)

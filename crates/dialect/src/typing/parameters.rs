@@ -18,7 +18,8 @@ use super::text_types::type_of;
 use super::type_of_constant;
 use super::unify::common_type;
 use crate::functions::{
-    MULTIPLY, ROW, TEXT, is_bytea, is_fraction, is_number, plain_numeric, provisional_type,
+    MULTIPLY, ROW, TEXT, TO_CHARACTER, is_bytea, is_fraction, is_number, plain_numeric,
+    provisional_type,
 };
 use crate::sql_type::{BaseType, SqlType};
 
@@ -29,7 +30,7 @@ pub struct ParameterTypes {
     pub demanded: HashMap<String, DataType>,
     /// Those that merely do, as the type that a function takes a NULL for.
     pub accepted: HashMap<String, DataType>,
-    /// Those that meet a `char(n)`, and so are one.
+    /// Those that meet a `char(n)` or are cast to one, and so are one.
     pub characters: HashSet<String>,
     /// The arguments of the call at hand that its function is left to type.
     open_arguments: Vec<String>,
@@ -86,6 +87,10 @@ impl ParameterTypes {
     }
 
     fn arguments(&mut self, call: &ScalarFunction, schema: &DFSchema) {
+        if call.func == *TO_CHARACTER {
+            self.characters.extend(call.args.first().and_then(name_of).map(String::from));
+            self.demand(call.args.first(), &TEXT);
+        }
         match (call.name(), &call.args[..]) {
             (_, [left, right]) if call.func == *MULTIPLY => {
                 self.operands(left, Operator::Multiply, right, schema)

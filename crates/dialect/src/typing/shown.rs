@@ -1,7 +1,8 @@
 //! The outermost select list of a query whose client prints each `numeric` with its own trailing zeros.
 //!
 //! There, as in [`super::zeros`], values of several scales meet as plain `numeric`s. That is slow, so it is
-//! done only for values on their way to the client, and never below an aggregate, a join or a subquery.
+//! done only for values on their way to the client, and never below an aggregate, a window, a join or a
+//! condition. A derived table or a view whose rows are only passed on counts as part of the list.
 
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use pivotwell_visit::PlanWalks;
 
 use super::zeros::chooses_among_numerics;
 use crate::algebra::{contains, named, project, replace};
+use crate::with::computed_once;
 
 /// Whether a node belongs to the outermost select list, if the node above it does.
 pub fn is_of_select_list(node: &LogicalPlan) -> bool {
@@ -19,6 +21,8 @@ pub fn is_of_select_list(node: &LogicalPlan) -> bool {
     match node {
         Projection(_) | Sort(_) | Limit(_) | Unnest(_) | Union(_) | Values(_) => true,
         LogicalPlan::Distinct(Distinct::All(_)) => true,
+        // The readers of a `WITH` query that is computed once must agree on its types.
+        LogicalPlan::SubqueryAlias(_) => computed_once(node).is_none(),
         // It is an `INTERSECT` or an `EXCEPT`.
         LogicalPlan::Join(join) => join.null_equality == NullEquality::NullEqualsNull,
         _ => false,

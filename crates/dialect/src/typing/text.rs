@@ -48,6 +48,13 @@ pub fn read_compared(operands: &mut [&mut Expr], is_list: bool, schema: &DFSchem
         (base_of(operands[at], schema), operands[at].get_type(schema)?.is_nested());
     let is_typed = is_list && !is_quoted(operands[0]);
     for operand in operands.iter_mut().filter(|_| at == 0 || !is_typed) {
+        // Only the items of an array, which are marked, keep the type `text` there.
+        if let Expr::Literal(ScalarValue::Utf8View(text), None) = operand
+            && is_typed
+            && base == BaseType::Char
+        {
+            **operand = lit(ScalarValue::Utf8(text.take()));
+        }
         **operand = read_beside(std::mem::take(operand), base, is_array, schema)?;
     }
     Ok(())

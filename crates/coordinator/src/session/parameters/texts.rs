@@ -53,6 +53,20 @@ fn marked(literal: Expr, bound: &Parameter) -> Expr {
     }
 }
 
+/// Binds the list of `= ANY ($1)` if its items are texts of no declared type, which take that of the operand.
+pub fn bind_open_list(test: &mut Expr, parameters: &[Parameter]) -> Result<()> {
+    if let Expr::AnyOp { right: list, .. } | Expr::AllOp { right: list, .. } = test
+        && let Some(bound @ Parameter { text_type: None, .. }) = parameter(list, parameters)?
+        && let Expr::Array(mut array) = bound.literal()?
+        && array.elem.iter().all(|it| matches!(it, Expr::Value(it) if matches!(it.value, ast::Value::SingleQuotedString(_))))
+    {
+        let open = |item| typed_as(item, BaseType::Unknown.into());
+        array.elem = array.elem.into_iter().map(open).collect();
+        **list = Expr::Array(array);
+    }
+    Ok(())
+}
+
 /// Binds those of the `operands` that are parameters of text.
 pub fn bind(operands: Vec<&mut Expr>, parameters: &[Parameter]) -> Result<()> {
     for mut operand in operands {
@@ -79,7 +93,11 @@ pub fn operands_that_meet(expr: &mut Expr) -> Vec<&mut Expr> {
         | Expr::AllOp { left: value, .. }
         | Expr::InSubquery { expr: value, .. } => vec![value],
         Expr::Between { expr, low, high, .. } => vec![expr, low, high],
-        Expr::InList { expr, list, .. } => list.iter_mut().chain([&mut **expr]).collect(),
+        // Several items take the type of what is looked up, as quoted constants do.
+        Expr::InList { expr, list, .. } => {
+            let is_equality = list.len() == 1;
+            list.iter_mut().filter(|_| is_equality).chain([&mut **expr]).collect()
+        }
         Expr::Tuple(items) | Expr::Array(ast::Array { elem: items, .. }) => {
             items.iter_mut().collect()
         }
