@@ -36,3 +36,7 @@ Both are mended above.
 with scratch disks needed `ACCEPT CATALOG`. It is now compared once a second.
 
 **Another try,** by a tester. A standby that lagged took over under one and under two running coordinators. Its home was never noted, and it was still refused after all nodes had been emptied (three runs).
+
+**Fourth try.** [The quorum](../catalog-quorum.md) replaced the rules above about halves of the disks. An emptied replica now counts as one that may have known better, and so does
+one whose folder was copied back while another is silent. With stored tables, a catalog whose replicas are emptied is refused even if every node is. What is left is
+a cluster without stored tables, and is among the limits in `docs/catalog.md`.

@@ -1,4 +1,4 @@
-# p53: a late answer of the catalog's database can make a coordinator restart itself (open)
+# p53: a late answer of the catalog's database can make a coordinator restart itself
 
 **How it shows.** One of three coordinators is isolated for 4.7 s. Two seconds later it says that PostgreSQL "may have lost commits that it had
 confirmed", which is untrue, and starts again. Nine statements fail, with 57P03 or a lost connection. No answer is wrong, no write is lost, and it is
@@ -10,7 +10,6 @@ back within a second. It breaks the promises C7, A10 and A15.
 A transaction advances a counter to N, and the answer is held up. The server drops the transaction after 2 s, another coordinator commits N, and
 another thread here sees that. Then the answer arrives, N seems to come again, and `went_back` is set for good. That check came with `d7a2f485`.
 
-**Tried.** No fix was tried. One might compare with what had been observed before the transaction began.
+**Fix.** That check is gone. Under the second rule of [the quorum](../catalog-quorum.md), a transaction looks only for what its process had seen before it began.
 
-**Test.** `test_p53_…` in `tests/bugs/test_remainders.py`, which is long and expected to fail. It was run once at `fdbcb376`, and once on a build
-from before the latest fixes. Both showed the bug, with the false alarm in the coordinator's log, so those fixes did not bring it.
+**Test.** `test_p53_…` in `tests/bugs/test_remainders.py`, which is long.

@@ -23,4 +23,4 @@ To refuse instead would stop all changes in a cluster of two zones whenever one 
 three layouts. No confirmed change was missing. A disk that hangs in the only worker of a zone holds up a commit for 41 s, until it counts as failed;
 before the fix it took 0.1 s.
 
-**Still open:** [s44](s44-a-commit-confirmed-in-one-zone.md).
+**Mended later:** [s44](s44-a-commit-confirmed-in-one-zone.md).

@@ -25,4 +25,4 @@ and a disk that is rolled back.
 **Second try.** Under checked load, a coordinator slept through four failovers to a standby that lagged, and the server was restarted or lost a
 backend eleven times. No confirmed row was missing, and no answer was wrong.
 
-**Still open:** [s46](s46-a-restore-in-place-beside-a-sleeper.md).
+**Mended later:** [s46](s46-a-restore-in-place-beside-a-sleeper.md).

@@ -21,4 +21,4 @@ A change that it makes meanwhile is not confirmed (s41).
 **Second try.** Eleven failovers under load with two coordinators, eight of them to a standby that lagged, and one with a user who is no superuser and
 has a schema of their own. No answer lacked a confirmed row, and no recovery was refused.
 
-**Still open:** [s45](s45-a-failover-that-does-not-show.md).
+**Mended later:** [s45](s45-a-failover-that-does-not-show.md).

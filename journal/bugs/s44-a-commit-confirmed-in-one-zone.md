@@ -1,4 +1,4 @@
-# s44: a change made while only one zone answers is lost with that zone and the catalog (open)
+# s44: a change made while only one zone answers is lost with that zone and the catalog
 
 **How it shows.** Five workers in two zones. Those of one are paused, and a view is replaced. That is confirmed once they are taken for silent. The
 other zone is then lost with the coordinator and the catalog, before the first is back. `RECOVER CATALOG` succeeds, and the view is the earlier one.
@@ -8,8 +8,9 @@ script.
 
 **Cause.** A commit waits for archives in two zones only if two serve. Otherwise it is confirmed in one, as a file's copies then share a zone.
 
-**Tried.** The fix of s38 was the attempt. It mends zones that are slow, and not those that are silent. No recovery can bring back a change of which
-every copy is gone, so the only fix left is to refuse the change. That would stop all changes in a cluster of two zones whenever one is out. It was
-decided against, and not built.
+**Tried.** The fix of s38 mended zones that are slow, and not those that are silent. To refuse the change was first decided against, since it stops all changes in a
+cluster of two zones whenever one is out. But the bug needed no zones: with all workers killed, a `REVOKE` was confirmed and then lost.
 
-**Test.** `test_s44_…` in `tests/bugs/test_remainders.py`, which is expected to fail.
+**Fix.** The first rule of [the quorum](../catalog-quorum.md), which also has the cost.
+
+**Tests.** `test_s44_…` in `tests/bugs/test_remainders.py`, and `tests/test_catalog_quorum.py`.

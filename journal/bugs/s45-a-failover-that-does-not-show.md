@@ -1,4 +1,4 @@
-# s45: after a failover that it cannot see, a coordinator can give an old answer (open)
+# s45: after a failover that it cannot see, a coordinator can give an old answer
 
 **How it shows.** An `INSERT` is confirmed at one coordinator, which dies. The database, which hides its timeline, fails over to a standby that lacks
 the commit. Another coordinator, which never saw it, answers without the row until its next round. By reading, so it does if the server claims a
@@ -8,7 +8,7 @@ synchronous standby and fails over to another. That case has not been run.
 
 **Cause.** Such a coordinator knows of a failover only by the timeline, and of the lost commit only from the disks, in its next round.
 
-**Tried.** The fix of s42 was the attempt, and covers servers that show their timeline. With s41, a change that is made meanwhile is not confirmed.
-Nothing more was tried for the answers.
+**Fix.** The third rule of [the quorum](../catalog-quorum.md): every new run of the server needs a proof from the replicas, whatever the server says of itself.
+The case of a synchronous standby was then run too, and showed the bug.
 
-**Test.** `test_s45_…` in `tests/bugs/test_remainders.py`, which is expected to fail.
+**Tests.** `test_s45_…` in `tests/bugs/test_remainders.py`, and `tests/test_catalog_quorum.py`.

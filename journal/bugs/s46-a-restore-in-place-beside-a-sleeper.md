@@ -1,4 +1,4 @@
-# s46: a coordinator that sleeps through a restore in place mixes two catalogs (open)
+# s46: a coordinator that sleeps through a restore in place mixes two catalogs
 
 **How it shows.** One of two coordinators is paused with its connections open. The catalog's tables get their earlier rows back, inside the same
 database, and the other coordinator accepts that and goes on. When the sleeper wakes it still has a table and a row that were given up, and lacks a
@@ -9,7 +9,6 @@ new table. In s39 the same state also sent an `INSERT` into the wrong table and 
 **Cause.** A process looks for a loss when the server's run is new to it, or a counter is lower than it has seen. Here the run is the same, and the
 counters have caught up.
 
-**Tried.** The fix of s39 was the attempt, and covers every loss that restarts the server or makes the database again. Nothing more was tried. Stop
-all coordinators before a restore.
+**Fix.** The second rule of [the quorum](../catalog-quorum.md): a random id for each commit. A sleeper that never saw the lost commit is held by the third, since its lease has lapsed.
 
-**Test.** `test_s46_…` in `tests/bugs/test_remainders.py`, which is expected to fail.
+**Tests.** `test_s46_…` in `tests/bugs/test_remainders.py`, and `tests/test_catalog_quorum.py`, where the old program let the sleeper insert into a table that was gone.

@@ -239,35 +239,35 @@ def test_p8_an_old_catalog_gives_back_no_right_and_lists_no_table(cluster, tmp_p
     assert not run_as("ada", "SELECT * FROM v")
 
 
-def test_p8_a_worker_that_missed_a_commit_does_not_vouch_for_a_catalog_without_it(
-    cluster, tmp_path
-):
+def test_p8_a_worker_that_missed_a_commit_does_not_vouch_for_a_catalog_without_it(tmp_path):
     """The coordinator is back with a copy of all its files, and at first only that worker is."""
-    away, told = cluster.workers
-    run(cluster, "CREATE VIEW v AS SELECT 1")
-    snapshot(cluster, tmp_path / "old.db")
-    shutil.copytree(cluster.coordinator.dir, tmp_path / "old")
-    away.kill()
-    run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
-    cluster.coordinator.kill()
-    told.kill()
-    remove_catalog(cluster)
-    shutil.rmtree(cluster.coordinator.dir)
-    (tmp_path / "old.db").rename(cluster.folder / "catalog.db")
-    (tmp_path / "old").rename(cluster.coordinator.dir)
-    cluster.restart(cluster.coordinator)
-    cluster.restart(away)
-    wait_until(cluster.active_workers, "the worker")
-    assert state_of(cluster, "SET statement_timeout = '4s'; SELECT * FROM v") == "57014"
-    cluster.restart(told)
-    assert state_of(cluster, "SELECT * FROM v") == "55000"
+    with small_cluster(tmp_path, workers=3) as cluster:
+        away, *told = cluster.workers
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n; CREATE VIEW v AS SELECT 1")
+        snapshot(cluster, tmp_path / "old.db")
+        shutil.copytree(cluster.coordinator.dir, tmp_path / "old")
+        away.kill()
+        run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
+        for node in [cluster.coordinator, *told]:
+            node.kill()
+        remove_catalog(cluster)
+        shutil.rmtree(cluster.coordinator.dir)
+        (tmp_path / "old.db").rename(cluster.folder / "catalog.db")
+        (tmp_path / "old").rename(cluster.coordinator.dir)
+        cluster.restart(cluster.coordinator)
+        cluster.restart(away)
+        wait_until(cluster.active_workers, "the worker")
+        assert state_of(cluster, "SET statement_timeout = '4s'; SELECT * FROM v") == "57014"
+        cluster.restart(told[0])
+        assert state_of(cluster, "SELECT * FROM v") == "55000"
 
 
-def test_p8_the_latest_catalog_is_believed_with_half_of_the_workers(cluster):
+@pytest.mark.parametrize("empty_disk", [False, True])
+def test_p8_the_latest_catalog_is_believed_with_half_of_the_workers(cluster, empty_disk):
     disks.wait_until_whole(cluster)
-    cluster.workers[0].kill()
     run(cluster, "CREATE VIEW v AS SELECT n FROM t")
-    cluster.restart(cluster.coordinator)
+    cluster.workers[0].kill()
+    cluster.restart(cluster.coordinator, empty_disk)
     wait_until(cluster.active_workers, "the coordinator")
     assert run(cluster, "SELECT n FROM v") == [(1,)]
 

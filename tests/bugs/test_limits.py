@@ -180,12 +180,18 @@ def test_p26_a_catalog_that_alone_is_left_gives_no_old_answer(cluster, tmp_path)
     ask_an_old_catalog_that_alone_is_left(cluster, tmp_path / "old.db", Path.rename)
 
 
+def test_p26_nor_does_one_that_is_rolled_back_in_place_if_it_has_a_stored_table(cluster, tmp_path):
+    """The file keeps its time of birth, as in a disk's snapshot."""
+    run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+    ask_an_old_catalog_that_alone_is_left(cluster, tmp_path / "old.db", shutil.copyfile)
+
+
 @known_issue(
-    "a catalog that is rolled back in place while every node is emptied is believed",
+    "without stored tables, a catalog rolled back in place is believed if every node is emptied",
     fails_with=r"assert \[\(1,\)\] == \[\(2,\)\]",
 )
 def test_p26_nor_does_one_that_is_rolled_back_in_place(cluster, tmp_path):
-    """The file keeps its time of birth, as in a disk's snapshot."""
+    """No node can tell it from a restart on scratch disks. `docs/catalog.md` has it as a limit."""
     ask_an_old_catalog_that_alone_is_left(cluster, tmp_path / "old.db", shutil.copyfile)
 
 

@@ -561,17 +561,7 @@ def test_p48_a_new_disk_stands_for_the_old_one_only_once_it_has_spoken(tmp_path)
         assert state_of(cluster, "SELECT * FROM v") == "55000"
 
 
-#: It excuses only that refusal. A wrong answer, or any other error, still fails the test.
-P54 = pytest.mark.xfail(
-    reason="p54: RECOVER CATALOG can be refused just after the first workers have joined",
-    raises=psycopg.errors.ObjectNotInPrerequisiteState,
-    strict=False,
-)
-
-
-@pytest.mark.parametrize(
-    "since", [pytest.param("the first workers joined", marks=P54), "another coordinator stood in"]
-)
+@pytest.mark.parametrize("since", ["the first workers joined", "another coordinator stood in"])
 def test_p48_a_restored_catalog_waits_for_the_workers(tmp_path, since):
     def start_alone(empty_disk: bool) -> None:
         cluster.restart(cluster.coordinator, empty_disk)

@@ -32,11 +32,6 @@ def small(tmp_path):
         yield connection
 
 
-@known_issue(
-    "a change made while only one zone answers is lost with that zone and the catalog",
-    fails_with=r"assert \[\(0,\)\] == \[\(1,\)\]",
-    strict=False,
-)
 def test_s44_a_change_that_one_zone_has_confirmed_outlives_it_and_the_catalog(tmp_path):
     """A refusal would do too, and on a loaded machine one can hide the bug."""
     placed = "SELECT count(*) FROM system.workers WHERE state = 'active' AND zone IS NOT NULL"
@@ -61,11 +56,6 @@ def test_s44_a_change_that_one_zone_has_confirmed_outlives_it_and_the_catalog(tm
         assert run(cluster, "SELECT * FROM v") == [(int(is_confirmed),)]
 
 
-@known_issue(
-    "after a failover that it cannot see, a coordinator can give an old answer",
-    fails_with=r"assert \[\(1,\)\] not in",
-    strict=False,
-)
 def test_s45_a_server_that_hides_its_timeline_gives_no_old_answer(tmp_path):
     """The statements race the coordinator's next round."""
     with contextlib.closing(Postgres()) as postgres:
@@ -89,11 +79,6 @@ def test_s45_a_server_that_hides_its_timeline_gives_no_old_answer(tmp_path):
             assert [(1,)] not in [it.result() for it in answers]
 
 
-@known_issue(
-    "a coordinator that sleeps through a restore in place mixes two catalogs",
-    fails_with=r"AssertionError: assert \[\[\(1,\)",
-    strict=False,
-)
 def test_s46_a_coordinator_that_sleeps_through_a_restore_in_place_keeps_nothing_of_it(tmp_path):
     """The sleeper's connections stay open. One that it loses meanwhile could hide the bug."""
 
@@ -365,11 +350,6 @@ def test_p52_a_commit_that_is_cut_off_from_all_workers_has_lost_no_file(tmp_path
 
 
 @pytest.mark.long
-@known_issue(
-    "a late answer of the catalog's database can make a coordinator restart itself",
-    fails_with="AssertionError: .*server closed the connection",
-    strict=False,
-)
 def test_p53_a_late_answer_of_the_database_is_not_taken_for_lost_commits(tmp_path):
     """The server drops the transaction that waits for it, and a rival draws the same number."""
     with contextlib.closing(Postgres()) as database:

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pivotwell_protocol::{ArchiveMark, ArchiveSpan, EpochId, Error, Result, SqlState};
+use pivotwell_protocol::{ArchiveMark, ArchiveSpan, EpochId, Error, Result, SqlState, Stamp};
 use pivotwell_replication::{Epoch, Epochs, LEAP};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::hmac;
@@ -21,7 +21,7 @@ use crate::history::forget_running_queries;
 use crate::manifests::{REVISION, add_epochs, read_epochs};
 use crate::migrations::LAYOUT;
 use crate::statistics::without_sample;
-use crate::{Catalog, Durability, Row, Transaction, values};
+use crate::{Catalog, Durability, Row, Transaction, replica_set, values};
 
 const KEY: &str = "archive";
 /// A counter that is there from an upgrade until the next backup.
@@ -34,7 +34,7 @@ const SCHEMA: usize = 4;
 const STATISTICS: usize = 6;
 
 /// The small tables, of which a record has all of these rows or none.
-const WHOLE: [(&str, &str, Sent); 8] = [
+const WHOLE: [(&str, &str, Sent); 9] = [
     ("views", "true", Sent::WithViews),
     ("users", "true", Sent::WithUsers),
     ("grants", "true", Sent::WithUsers),
@@ -43,6 +43,7 @@ const WHOLE: [(&str, &str, Sent); 8] = [
     ("table_counts", "auto_analyze IS NOT NULL", Sent::Always),
     ("disks", "true", Sent::Always),
     ("backups", "true", Sent::Always),
+    (replica_set::TABLE, "true", Sent::Always),
 ];
 
 enum Sent {
@@ -53,6 +54,8 @@ enum Sent {
 
 pub struct ArchiveRecord {
     pub span: ArchiveSpan,
+    /// The last commit of each epoch that has any in the span.
+    pub commits: Vec<Stamp>,
     /// Its length, a nonce, and its encrypted changes.
     pub bytes: Vec<u8>,
 }
@@ -96,7 +99,9 @@ impl Catalog {
         )
         .map_err(Error::internal)?;
         let bytes = [&(sealed.len() as u64).to_le_bytes()[..], &nonce, &sealed].concat();
-        Ok(ArchiveRecord { span: changes.span, bytes })
+        let last_of = |(&epoch, &(revision, _))| Stamp { revision, epoch };
+        let commits = changes.epochs.iter().map(last_of).collect();
+        Ok(ArchiveRecord { span: changes.span, commits, bytes })
     }
 
     /// Becomes what the records of `archive` describe, in one transaction, unless it has their last
@@ -110,6 +115,9 @@ impl Catalog {
         }
         let all = all.ok_or_else(unreadable)?;
         let has_changed = self.database().write(Durability::Now, |db| all.save(db))?;
+        if has_changed {
+            self.withdraw_proof();
+        }
         self.refresh().map(|()| has_changed)
     }
 
@@ -216,6 +224,7 @@ impl Changes {
         // A disk that has not changed since an acceptance stays given up.
         let sql = "UPDATE disks SET changed = $1 WHERE changed = 0 OR $1 - changed <= $2";
         db.execute(sql, &values![db.counter(REVISION)?, LEAP / 2])?;
+        replica_set::note_recovery(db, self.whole.contains_key(replica_set::TABLE))?;
         db.advance(RECOVERIES, 1)?;
         forget_running_queries(db)?;
         begin_lineage(db).map(|()| true)

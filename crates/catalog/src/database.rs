@@ -14,10 +14,11 @@
 //! thread at a time, so no read, however long, holds up a write.
 
 pub(crate) mod address;
+mod commit_log;
 pub(crate) mod log;
+mod periods;
 mod pool;
 pub(crate) mod postgres;
-mod runs;
 pub(crate) mod sqlite;
 mod sqlite_writer;
 mod tls;
@@ -32,8 +33,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_replication::SeenCommits;
 
 use crate::manifests::REVISION;
+pub use periods::{Period, unproven};
 pub use sqlite_writer::{SQLITE_WRITER_COMMAND, serve_as_sqlite_writer};
 pub use value::{FromValue, Row, ToValue, Value};
 
@@ -42,8 +45,6 @@ pub const PATIENCE: Duration = Duration::from_secs(5);
 const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
 /// How long closing waits for the calls that are under way.
 const TIME_TO_CLOSE: Duration = Duration::from_millis(500);
-/// The counters that only ever rise, unless the database loses commits.
-const RISING: [&str; 6] = ["tables", "views", "users", "storage", "coordinators", "query_ids"];
 
 /// The counter of writes that are made only to be waited for.
 pub(crate) const SYNCS: &str = "syncs";
@@ -160,9 +161,9 @@ struct Shared {
     counters: RwLock<HashMap<String, u64>>,
     /// It has lost commits that this process has seen, as by a failover to a standby that lagged.
     went_back: AtomicBool,
-    /// The run of the server that was checked last. `None` until the layout is up to date.
-    run: RwLock<Option<u64>>,
-    checked_runs: Mutex<runs::CheckedRuns>,
+    /// `None` until the layout is up to date.
+    seen: Mutex<Option<SeenCommits>>,
+    contact: Mutex<periods::Contact>,
     /// The latest revision that is known to be durable.
     synced: AtomicU64,
     /// Tells this handle from those of all other processes.
@@ -172,8 +173,6 @@ struct Shared {
 pub struct Transaction {
     connection: RefCell<Box<dyn Connection>>,
     advanced: RefCell<Vec<(String, u64)>>,
-    /// The counters that it has only looked at.
-    read: RefCell<Vec<(String, u64)>>,
 }
 
 impl Database {
@@ -184,13 +183,13 @@ impl Database {
             false if !address::is_path(location) => return Err(address::invalid()),
             false => Box::new(sqlite::DatabaseFile::open(location.as_ref())?),
         };
-        let (pool, turn, counters, went_back, run, checked_runs, synced) = Default::default();
+        let (pool, turn, counters, went_back, seen, contact, synced) = Default::default();
         let holder = uuid::Uuid::new_v4().to_string();
         let shared =
-            Shared { backend, pool, turn, counters, went_back, run, checked_runs, synced, holder };
+            Shared { backend, pool, turn, counters, went_back, seen, contact, synced, holder };
         let database = Self(Arc::new(shared));
         crate::migrations::apply(&database)?;
-        database.begin_checking_runs();
+        *database.0.seen.lock() = Some(SeenCommits::default());
         database.observe()?;
         Ok(database)
     }
@@ -330,27 +329,13 @@ impl Database {
 
     /// Looks at all counters, so that caches see what other coordinators have changed.
     pub(crate) fn observe(&self) -> Result<()> {
-        let before = RISING.map(|name| (name, self.observed(name)));
-        let counter = |row: &Row| Ok((row.get(0)?, row.get(1)?));
-        let now: Vec<(String, u64)> =
-            self.glance("SELECT name, value FROM counters", &[], counter)?;
-        let value = |name| now.iter().find(|it| it.0 == name).map_or(0, |it| it.1);
-        self.note_loss(before.into_iter().any(|(name, seen)| value(name) < seen))?;
-        self.saw(now);
-        Ok(())
-    }
-
-    fn note_loss(&self, has_lost_commits: bool) -> Result<()> {
-        self.0.went_back.fetch_or(has_lost_commits, Relaxed);
-        self.check_memory()
+        self.read_counters().map(|counters| self.saw(counters))
     }
 
     /// Fails for good once what this process remembers is ahead of the database.
     fn check_memory(&self) -> Result<()> {
         match self.0.went_back.load(Relaxed) {
-            true => {
-                Err(unavailable(&self.place(), "it may have lost commits that it had confirmed"))
-            }
+            true => Err(unavailable(&self.place(), "it has lost commits that it had confirmed")),
             false => Ok(()),
         }
     }
@@ -406,21 +391,15 @@ impl Database {
         loop {
             self.check_memory()?;
             let transaction = Transaction::new(self.begin(loan.connection.take(), access)?);
-            let outcome = body(&transaction).and_then(|value| {
-                let comes_again = |(name, value): &(String, u64)| {
-                    RISING.contains(&&**name) && *value <= self.observed(name)
-                };
-                self.note_loss(transaction.advanced.borrow().iter().any(comes_again))
-                    .map(|()| value)
-            });
+            let outcome = (self.check_commit_log(&transaction, access))
+                .and_then(|()| body(&transaction))
+                .and_then(|value| Ok((value, self.log_commit(&transaction)?)));
             let mut connection = transaction.connection.into_inner();
             match outcome.and_then(|value| connection.commit().map(|()| value)) {
-                Ok(value) => {
+                Ok((value, logged)) => {
+                    self.note_commits(logged.as_slice());
+                    self.note_contact();
                     self.saw(transaction.advanced.into_inner());
-                    // What was read with them may be kept, and is void if they go back.
-                    if connection.run().is_some() {
-                        self.saw(transaction.read.into_inner());
-                    }
                     loan.connection = Some(connection);
                     return Ok(value);
                 }
@@ -433,8 +412,7 @@ impl Database {
 
 impl Transaction {
     fn new(connection: Box<dyn Connection>) -> Self {
-        let (advanced, read) = Default::default();
-        Self { connection: RefCell::new(connection), advanced, read }
+        Self { connection: RefCell::new(connection), advanced: RefCell::default() }
     }
 
     /// Returns how many rows it changed.
@@ -490,9 +468,7 @@ impl Transaction {
 
     pub fn counter(&self, counter: &str) -> Result<u64> {
         let sql = "SELECT value FROM counters WHERE name = $1";
-        let value = self.value(sql, &crate::values![counter])?.unwrap_or(0);
-        self.read.borrow_mut().extend(RISING.contains(&counter).then(|| (counter.into(), value)));
-        Ok(value)
+        Ok(self.value(sql, &crate::values![counter])?.unwrap_or(0))
     }
 
     /// For one that copies the whole catalog.
@@ -550,5 +526,7 @@ fn unresolved(error: Error) -> Error {
     }
 }
 
+#[cfg(test)]
+mod loss_tests;
 #[cfg(test)]
 mod tests;

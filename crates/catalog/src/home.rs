@@ -1,10 +1,11 @@
 //! Tells the catalog that coordinators have used from a copy of it, which may be of any age.
 //!
-//! A catalog that is believed notes its home: a number that its database has, and no copy shares.
+//! A catalog that is proven current notes its home: a number that its database has, and no copy shares.
+//! It matters only when the replicas cannot prove the catalog, as after all disks have been emptied.
 
 use pivotwell_protocol::Result;
 
-use crate::{Catalog, Durability, Transaction, values};
+use crate::{Catalog, Durability, Period, Transaction, values};
 
 const HOME: &str = "home";
 /// No database has it.
@@ -17,10 +18,10 @@ impl Catalog {
         Ok(noted != 0 && noted != now)
     }
 
-    /// Notes that it is the cluster's catalog where it now is.
-    pub fn settle(&self) -> Result<()> {
+    /// Notes that it is the cluster's catalog where it is, if that is still where it was in `period`.
+    pub fn settle(&self, period: Period) -> Result<()> {
         match self.homes()? {
-            (noted, now) if noted == now => Ok(()),
+            (noted, now) if noted == now || self.period() != period => Ok(()),
             (_, now) => self.database().write_rows(Durability::Now, |db| note(db, now)),
         }
     }
@@ -34,6 +35,8 @@ impl Catalog {
 
 /// For a copy, which may be put into the very file or database that it came from.
 pub(crate) fn uproot(db: &Transaction) -> Result<()> {
+    // A coordinator that has slept through this must not find the commits that it has seen.
+    db.execute("DELETE FROM commits", &[])?;
     note(db, NOWHERE)
 }
 

@@ -21,6 +21,7 @@ mod migrations;
 mod ownership;
 mod passes;
 mod recorder;
+mod replica_set;
 mod statistics;
 mod tables;
 #[cfg(test)]
@@ -44,8 +45,8 @@ pub use archive::ArchiveRecord;
 pub use backup::{back_up, restore};
 pub use contents::{Contents, Written, conflict, is_conflict, keys_conflict};
 pub use counts::{Count, Health};
-pub use database::PATIENCE;
 pub use database::address::has_password;
+pub use database::{PATIENCE, Period, unproven};
 pub use database::{SQLITE_WRITER_COMMAND, patiently, serve_as_sqlite_writer};
 pub use history::{
     AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedProfile, Shown,
@@ -56,6 +57,7 @@ pub use manifests::{
 };
 pub use ownership::{Coordinator, DISTINCT_IDS, LEASE, Member, Roll, Unfinished};
 pub use recorder::QueryChange;
+pub use replica_set::RecordedSet;
 pub use statistics::{ColumnStatistics, Statistics};
 pub use tables::{Table, TableDefinition, duplicate_table};
 pub use uncommitted::{Commit, Scope};
@@ -75,6 +77,7 @@ struct Shared {
     stamps: Mutex<manifests::Stamps>,
     views: Cached<Views>,
     users: Cached<Users>,
+    replica_set: Cached<RecordedSet>,
     query_ids: Mutex<history::QueryIds>,
     recorder: recorder::Recorder,
     member: OnceLock<(u64, Member)>,
@@ -97,6 +100,7 @@ impl Catalog {
             stamps: Mutex::default(),
             views: views::cache(),
             users: Users::cache(),
+            replica_set: replica_set::cache(),
             query_ids,
             recorder,
             member,

@@ -36,15 +36,23 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("passes"),
     migration!("server-runs"),
     migration!("costs"),
+    migration!("commit-ids"),
+    migration!("catalog-replicas"),
+    migration!("first-catalog-replicas"),
 ];
 
 /// Rises with every change of the layout.
 pub(crate) const LAYOUT: u64 = MIGRATIONS.len() as u64;
 
-/// The tables that the scripts make, in their order.
+/// The tables that a backup copies, in the order in which the scripts make them. The log of commits
+/// is left out, since it describes one database.
 pub(crate) fn tables() -> impl Iterator<Item = &'static str> {
     let lines = MIGRATIONS.iter().flat_map(|(_, script)| script.lines());
-    lines.filter_map(|line| line.strip_prefix("CREATE TABLE ")?.split([' ', '(']).next())
+    let named = |verb: &'static str| {
+        lines.clone().filter_map(move |line| line.strip_prefix(verb)?.split([' ', '(', ';']).next())
+    };
+    let left_out = Vec::from_iter(named("DROP TABLE ").chain(["commits"]));
+    named("CREATE TABLE ").filter(move |table| !left_out.contains(table))
 }
 
 /// Fails if the layout would change under a coordinator that runs. The lease of one that was just

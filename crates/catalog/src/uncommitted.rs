@@ -13,12 +13,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{Error, Result, Stamp, Term, WriteId, WrittenFile};
+use pivotwell_protocol::{Error, Result, Term, WriteId, WrittenFile};
 
 use crate::contents::{
     Contents, Edit, Meaning, Written, conflict, conflict_for, is_conflict, keys_conflict,
 };
-use crate::manifests::{Checked, check_disks, has_rows_since, save_written, stamp};
+use crate::manifests::{Checked, check_disks, has_rows_since, revise_in, save_written};
 use crate::{Catalog, Table, Transaction};
 
 pub(crate) struct Uncommitted {
@@ -180,7 +180,7 @@ impl Catalog {
     pub(crate) fn edit(&self, edits: impl IntoIterator<Item = Edit>) -> Result<()> {
         let Some(uncommitted) = &self.1 else {
             let own = self.begin(Scope::Change);
-            return own.edit(edits).and_then(|()| own.commit(&Commit::default())).map(drop);
+            return own.edit(edits).and_then(|()| own.commit(&Commit::default()));
         };
         self.outside().refresh()?;
         let (revision, committed) = (self.revision(), self.committed()?);
@@ -210,6 +210,15 @@ impl Catalog {
 
     pub fn has_changes(&self) -> bool {
         self.1.as_ref().is_some_and(|it| !it.lock().edits.iter().all(Edit::is_premise))
+    }
+
+    /// Whether all of its changes only lock users out.
+    pub fn only_withdraws_access(&self) -> bool {
+        let withdraws = |edit: &Edit| match edit {
+            Edit::Users(change) => change.withdraws_access(),
+            _ => edit.is_premise(),
+        };
+        self.1.as_ref().is_some_and(|it| it.lock().edits.iter().all(withdraws))
     }
 
     /// A point to [roll back to](Self::roll_back_to).
@@ -292,26 +301,21 @@ impl Catalog {
         }
     }
 
-    /// Makes all of the edits last, or none. It has a stamp if it has writes.
-    pub fn commit(&self, commit: &Commit) -> Result<Option<Stamp>> {
+    /// Makes all of the edits last, or none.
+    pub fn commit(&self, commit: &Commit) -> Result<()> {
         let uncommitted = self.1.as_ref().ok_or_else(|| Error::internal("nothing is to commit"))?;
         let (uncommitted, database) = (uncommitted.lock(), self.database());
-        let stamp = self.write_stamped(|db| self.save(db, &uncommitted, commit))?;
+        self.write_stamped(|db| self.save(db, &uncommitted, commit))?;
         // The change stands. If it cannot be read back now, the next statement's refresh does so.
         if let Err(error) = self.0.tables.catch_up(database) {
             tracing::warn!(%error, "a change to a table could not be read back");
         }
-        Ok(stamp)
+        Ok(())
     }
 
-    fn save(
-        &self,
-        db: &Transaction,
-        uncommitted: &Uncommitted,
-        commit: &Commit,
-    ) -> Result<Option<Stamp>> {
+    fn save(&self, db: &Transaction, uncommitted: &Uncommitted, commit: &Commit) -> Result<()> {
         // An epoch begins only once the one before it is closed, so the first write decides.
-        let stamp = commit.writes.first().map(|it| stamp(db, it.write.epoch)).transpose()?;
+        let revision = commit.writes.first().map(|it| revise_in(db, it.write.epoch)).transpose()?;
         commit.term.iter().try_for_each(|it| crate::recorder::finish_write(db, *it))?;
         let shared = &self.0;
         let (tables, views) = (shared.tables.within(db)?.1, shared.views.within(db)?);
@@ -325,12 +329,12 @@ impl Catalog {
         crate::counts::save(db, &after.auto_analyze)?;
         for (&table, written) in &after.written {
             let secured = commit.files.get(&table).filter(|it| it.len() == written.files.len());
-            let (Some(stamp), Some(files)) = (stamp, secured) else {
+            let (Some(revision), Some(files)) = (revision, secured) else {
                 return Err(Error::internal("a commit lacks the files of its writes"));
             };
-            save_written(db, stamp.revision, table, written, files)?;
+            save_written(db, revision, table, written, files)?;
         }
-        Ok(stamp)
+        Ok(())
     }
 }
 

@@ -209,6 +209,16 @@ impl Catalog {
 }
 
 impl UserChange {
+    pub(crate) fn withdraws_access(&self) -> bool {
+        match self {
+            Self::Drop { .. } | Self::Revoke { .. } | Self::EndToken { .. } => true,
+            Self::Alter { options, .. } => {
+                options.admin != Some(true) && !matches!(options.verifier, Some(Some(_)))
+            }
+            Self::Create { .. } | Self::Set { .. } | Self::Grant { .. } => false,
+        }
+    }
+
     pub(crate) fn granted_relations(&self) -> &[String] {
         match self {
             Self::Grant { what: Readable::Relations(names), .. } => names,

@@ -19,7 +19,7 @@ mod profile_cache;
 mod running;
 mod terms;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
@@ -34,7 +34,7 @@ use pivotwell_planner::query::Query;
 use pivotwell_planner::{Capacity, Planner};
 use pivotwell_protocol::{
     Bookmark, Bytes, Costs, Error, QueryId, Report, Result, Save, Settings, Term, Totals,
-    UserLimits, WorkerId,
+    UserLimits, Wear, WorkerId,
 };
 use pivotwell_scheduler::{Elsewhere, Event, Limits, Liveness, Replayed, Scheduler, Wait};
 use pivotwell_sql::lower::Lowered;
@@ -263,6 +263,18 @@ impl Driver {
     /// Has the workers work for all of these, given by name and address.
     pub fn introduce(&self, coordinators: BTreeMap<String, String>) {
         self.post(Message::Coordinators(coordinators));
+    }
+
+    /// If one of these workers drains, it is not let go for a few seconds.
+    pub fn keep_catalog_replicas(&self, workers: BTreeSet<String>) {
+        self.scheduler.lock().keep_catalog_replicas(workers);
+    }
+
+    /// The names of those that drain in order to exit, and not to restart.
+    pub fn leaving_workers(&self) -> BTreeSet<String> {
+        let scheduler = self.scheduler.lock();
+        let leaving = scheduler.workers().filter(|it| it.draining && it.wear == Wear::None);
+        leaving.map(|it| it.hello.name.clone()).collect()
     }
 
     pub fn active_workers(&self) -> usize {

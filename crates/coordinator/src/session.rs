@@ -264,7 +264,16 @@ impl Session {
     ) -> Result<Description> {
         self.activity.note_statement(&statement.text);
         self.check_usable(Some(statement))?;
-        self.await_catalog(statement).await?;
+        let proof = self.await_catalog(statement).await?;
+        let description = self.describe_by_catalog(statement, declared).await;
+        self.check_catalog(statement, proof).await.and(description)
+    }
+
+    async fn describe_by_catalog(
+        &self,
+        statement: &Statement,
+        declared: Vec<Parameter>,
+    ) -> Result<Description> {
         if statement.has_rows() {
             self.check_still_admin().await?;
         }
@@ -345,7 +354,20 @@ impl Session {
     }
 
     async fn run(&mut self, statement: &Statement, parameters: Vec<Parameter>) -> Result<Outcome> {
-        self.await_catalog(statement).await?;
+        let proof = self.await_catalog(statement).await?;
+        let mut outcome = self.run_by_catalog(statement, parameters).await;
+        let checked = self.check_catalog(statement, proof).await;
+        if let (Err(error), Ok(Outcome::Rows(answer))) = (&checked, &mut outcome) {
+            answer.fail(error).await;
+        }
+        checked.and(outcome)
+    }
+
+    async fn run_by_catalog(
+        &mut self,
+        statement: &Statement,
+        parameters: Vec<Parameter>,
+    ) -> Result<Outcome> {
         self.engine.logins.confirm(&self.identity, &mut self.admission).await?;
         self.identity = self.authorize(statement).await?;
         self.engine.logins.latest().inspect(|users| self.engine.quotas.catch_up(users));

@@ -5,39 +5,45 @@
 //!   a write -> writing: check, commit, tell       disk_registry: who has which disk
 //! ```
 //!
-//! The [`witnesses`] tell whether the catalog is the latest, and the [`archives`] bring it
-//! up to date if it is not.
+//! The catalog has replicas on a few disks. [`catalog_replicas`] confirms each commit on a quorum of them,
+//! [`replica_changes`] moves them, [`proof`] tells whether the catalog is current, and [`recovery`]
+//! brings it up to date if it is not.
 //!
 //! Every coordinator reconciles the disks that join it, and says in the catalog what it is reading
 //! and writing. The one that has the lease also copies and deletes.
 
-mod archives;
+mod catalog_replicas;
 mod committing;
 mod disk_registry;
+mod local_record;
 mod locating;
 mod maintenance;
+mod proof;
 mod reading;
+mod recovery;
+mod replica_changes;
 mod rounds;
-mod witnesses;
 mod writing;
 mod zones;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pivotwell_catalog::{ArchiveRecord, Catalog, SignOfLife};
+use pivotwell_catalog::{ArchiveRecord, Catalog, SignOfLife, unproven};
 use pivotwell_protocol::{EpochId, Result};
-use pivotwell_replication::{Activity, Transfer};
+use pivotwell_replication::{Activity, MOST_REPLICAS, Transfer};
 use pivotwell_transport::flight::Client;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use self::disk_registry::{DiskRegistry, Member};
+use self::local_record::LocalRecordFile;
+use self::proof::Finding;
+pub use self::proof::Proof;
 use self::reading::Listings;
-use self::witnesses::Witnesses;
 use self::writing::Unlisted;
 pub use self::writing::{Write, lost_file};
 use crate::blocking::blocking;
@@ -45,6 +51,8 @@ use crate::driver::Driver;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const LEASE: (&str, Duration) = ("stored files", Duration::from_secs(4));
+/// How long a statement waits for the catalog's replicas: for a proof, before its commit, and after it.
+const FOR_A_QUORUM: Duration = Duration::from_secs(45);
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -60,9 +68,18 @@ struct Shared {
     disk_registry: watch::Sender<DiskRegistry>,
     /// Held from a look at the workers until the disk registry shows it.
     looking: Mutex<()>,
-    witnesses: Witnesses,
+    local_record: LocalRecordFile,
+    /// How many attempts at a proof have begun, and the number and outcome of the last that has ended.
+    attempts: AtomicU64,
+    findings: watch::Sender<(u64, Result<Finding>)>,
+    proof_wanted: Notify,
     /// The last that was made for a commit. Held while another is.
-    archived: Mutex<Option<Arc<ArchiveRecord>>>,
+    last_record: Mutex<Option<Arc<ArchiveRecord>>>,
+    /// Bounds the snapshots in memory after an upgrade, whose first set has every disk.
+    senders: Semaphore,
+    /// The latest revision of its own that this coordinator has confirmed.
+    confirmed: Mutex<u64>,
+    review_wanted: Notify,
     writes: Mutex<Writes>,
     listings: Mutex<Listings>,
     /// Held from the making of a report until it is stored, so that none overtakes a later one.
@@ -91,9 +108,16 @@ impl Storage {
         repair_after: Duration,
     ) -> Result<Self> {
         let (writes, listings, reporting, has_lease, underway, round_wanted) = Default::default();
+        catalog.require_proof();
         let storage = Self(Arc::new(Shared {
-            witnesses: Witnesses::open(dir, &catalog)?,
-            archived: Mutex::default(),
+            local_record: LocalRecordFile::open(dir, catalog.clone())?,
+            attempts: AtomicU64::default(),
+            findings: watch::Sender::new((0, Err(unproven()))),
+            proof_wanted: Notify::new(),
+            last_record: Mutex::default(),
+            senders: Semaphore::new(2 * MOST_REPLICAS),
+            confirmed: Mutex::default(),
+            review_wanted: Notify::new(),
             catalog,
             driver,
             workers: Client::new(tokio::runtime::Handle::current()),
@@ -118,8 +142,8 @@ impl Storage {
             (storage.0.disk_registry.subscribe(), &storage.0.driver.file_locations.writable);
         writable.get_or_init(|| Box::new(move || disk_registry.borrow().writable()));
         tokio::spawn(storage.clone().keep_reporting());
-        tokio::spawn(storage.clone().keep_reviewing());
-        tokio::spawn(storage.clone().keep_archiving());
+        tokio::spawn(storage.clone().keep_proving());
+        tokio::spawn(storage.clone().keep_replicas());
         tokio::spawn(storage.clone().follow_workers());
         tokio::spawn(storage.clone().run_rounds());
         Ok(storage)
@@ -127,7 +151,7 @@ impl Storage {
 
     /// Whether this coordinator is the one that repairs, merges and deletes.
     pub fn is_keeper(&self) -> bool {
-        self.0.has_lease.load(Relaxed) && self.0.witnesses.believe() && self.check_catalog().is_ok()
+        self.0.has_lease.load(Relaxed) && self.is_proven()
     }
 
     fn begin_epoch(&self) -> Result<()> {

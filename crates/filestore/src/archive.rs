@@ -19,8 +19,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pivotwell_formats::storage::own_files::{ARCHIVE as NAME, ARCHIVE_DRAFT as DRAFT};
-use pivotwell_protocol::{Archive, ArchivePiece, ArchiveSpan, Bytes};
+use pivotwell_protocol::{ArchivePiece, ArchiveSpan, Bytes, ReplicaStatus};
 use pivotwell_runtime::disk::{Disk, Kept};
+use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::folder::{Fingerprint, absent_is_fine};
@@ -33,6 +34,8 @@ const ABANDONED: Duration = Duration::from_secs(120);
 const LEAST_WEIGHT: u64 = 64 << 10;
 /// The records after a snapshot may weigh this much, or as much as the snapshot if that is more.
 const WEIGHT_ALLOWED: u64 = 64 * LEAST_WEIGHT;
+/// Set aside beyond the file's end, so that a disk that has filled up still takes the drop that frees it.
+const RESERVE: u64 = 4 << 20;
 
 pub struct ArchiveFile {
     dir: PathBuf,
@@ -66,28 +69,37 @@ impl ArchiveFile {
     }
 
     /// Checks the file if it is new or has been touched, and makes it if there is none.
-    pub fn look(&self) -> io::Result<Archive> {
+    pub fn look(&self) -> io::Result<ReplicaStatus> {
         self.uploads.lock().retain(|_, (_, grown_at)| grown_at.elapsed() < ABANDONED);
         self.change(Ok)
     }
 
-    pub fn extend(&self, piece: &ArchivePiece) -> io::Result<Archive> {
+    pub fn extend(&self, piece: &ArchivePiece) -> io::Result<ReplicaStatus> {
         let earlier = self.uploads.lock().remove(&piece.upload);
         let upload = match earlier {
             Some((upload, _)) => upload,
+            // A record of one piece needs no room on the disk beside the reserve.
+            None if piece.offset == 0 && piece.end.is_some() => {
+                Arc::new(memfd_create("record", MemfdFlags::CLOEXEC)?.into())
+            }
             None if piece.offset == 0 => Arc::new(tempfile::tempfile_in(&self.dir)?),
             None => return Err(io::Error::other("the start of the record is gone")),
         };
         upload.write_all_at(&piece.bytes, piece.offset)?;
-        let Some(span) = piece.span else {
+        let Some(end) = &piece.end else {
             self.uploads.lock().insert(piece.upload, (upload, Instant::now()));
             return self.change(Ok);
         };
         let bytes = Piece(upload, 0..piece.offset + piece.bytes.len() as u64);
-        self.change(|known| match (fits(&known.chain, span), span.since) {
-            (false, _) => Ok(known),
-            (true, 0) => self.replace(&known, span, &bytes),
-            (true, _) => self.append(known, span, &bytes),
+        let span = end.span;
+        let may_follow =
+            |chain: &[Record]| chain.last().is_none_or(|it| end.may_follow(it.span.mark.stamp));
+        self.change(|known| {
+            match (fits(&known.chain, span) && may_follow(&known.chain), span.since) {
+                (false, _) => Ok(known),
+                (true, 0) => self.replace(&known, span, &bytes),
+                (true, _) => self.append(known, span, &bytes),
+            }
         })
     }
 
@@ -102,7 +114,7 @@ impl ArchiveFile {
     }
 
     /// After an error the file is read anew.
-    fn change(&self, change: impl FnOnce(Known) -> io::Result<Known>) -> io::Result<Archive> {
+    fn change(&self, change: impl FnOnce(Known) -> io::Result<Known>) -> io::Result<ReplicaStatus> {
         let mut known = self.known.lock();
         let now = self.dir.join(NAME).metadata().ok().map(|it| Fingerprint::of(&it));
         let same = known.take().filter(|it| Some(it.seen) == now);
@@ -157,6 +169,10 @@ impl ArchiveFile {
     }
 
     fn known(&self, file: Arc<File>, chain: Vec<Record>) -> io::Result<Known> {
+        if !chain.is_empty() {
+            // It fails on a disk that is full already, and on a file system that cannot reserve.
+            let _ = fallocate(&*file, FallocateFlags::KEEP_SIZE, end_of(&chain), RESERVE);
+        }
         let seen = Fingerprint::of(&file.metadata()?);
         // It is never refused for the budget, or a full disk would not hear of the drop that frees it.
         Ok(Known { file, seen, chain, _space: self.budget.keep(Bytes(seen.size)) })
@@ -242,16 +258,17 @@ fn fits(chain: &[Record], ArchiveSpan { since, mark }: ArchiveSpan) -> bool {
     }
 }
 
-fn describe(chain: &[Record]) -> Archive {
-    let Some((snapshot, later)) = chain.split_first() else { return Archive::default() };
+fn describe(chain: &[Record]) -> ReplicaStatus {
+    let Some((snapshot, later)) = chain.split_first() else { return ReplicaStatus::default() };
     let weight: u64 = later.iter().map(|it| it.length().max(LEAST_WEIGHT)).sum();
     let head = Some(later.last().unwrap_or(snapshot).span.mark);
-    Archive { head, is_long: weight > snapshot.length().max(WEIGHT_ALLOWED) }
+    let is_long = weight > snapshot.length().max(WEIGHT_ALLOWED);
+    ReplicaStatus { head, is_long, ..ReplicaStatus::default() }
 }
 
 #[cfg(test)]
 mod tests {
-    use pivotwell_protocol::{ArchiveMark, EpochId, Stamp};
+    use pivotwell_protocol::{ArchiveMark, EpochId, RecordEnd, Stamp};
 
     use super::*;
 
@@ -262,11 +279,17 @@ mod tests {
 
     /// The record's bytes are its span, in two pieces.
     fn send(folder: &ArchiveFile, lineage: u64, since: u8, revision: u8) {
-        let stamp = Stamp { revision: revision.into(), epoch: EpochId(1) };
+        send_of(EpochId(1), folder, lineage, since, revision);
+    }
+
+    fn send_of(epoch: EpochId, folder: &ArchiveFile, lineage: u64, since: u8, revision: u8) {
+        let stamp = Stamp { revision: revision.into(), epoch };
         let mark = ArchiveMark { stamp, lineage, versions: [0; 3] };
-        let (upload, span) = (rand::random(), Some(ArchiveSpan { since: since.into(), mark }));
-        folder.extend(&ArchivePiece { upload, offset: 0, bytes: vec![since], span: None }).unwrap();
-        folder.extend(&ArchivePiece { upload, offset: 1, bytes: vec![revision], span }).unwrap();
+        let span = ArchiveSpan { since: since.into(), mark };
+        let end = Some(RecordEnd { span, known: vec![stamp], replica_set: Vec::new() });
+        let upload = rand::random();
+        folder.extend(&ArchivePiece { upload, offset: 0, bytes: vec![since], end: None }).unwrap();
+        folder.extend(&ArchivePiece { upload, offset: 1, bytes: vec![revision], end }).unwrap();
     }
 
     fn bytes(folder: &ArchiveFile) -> Vec<u8> {
@@ -294,6 +317,16 @@ mod tests {
             assert_eq!(dir.path().read_dir().unwrap().count(), 1);
             assert_eq!(bytes(&open(dir.path())), expected);
         }
+    }
+
+    #[test]
+    fn it_takes_no_record_of_a_catalog_that_lacks_its_last_commit() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = open(dir.path());
+        send(&folder, 1, 0, 5);
+        send_of(EpochId(2), &folder, 1, 4, 6);
+        send_of(EpochId(2), &folder, 2, 0, 6);
+        assert_eq!(bytes(&folder), [0, 5]);
     }
 
     #[test]

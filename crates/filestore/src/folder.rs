@@ -21,18 +21,20 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pivotwell_formats::storage::own_files::{ARCHIVE, WORKER};
-use pivotwell_protocol::{Bytes, DiskId, EpochId, FileId, Health, Inventory, Stamp};
+use pivotwell_protocol::{
+    ArchivePiece, Bytes, DiskId, FileId, Health, Inventory, ReplicaStatus, Stamp,
+};
 use pivotwell_runtime::disk::{Disk, Kept};
 use tempfile::NamedTempFile;
 
 use crate::archive::ArchiveFile;
+use crate::last_commit::LastCommit;
 use crate::seal::{Sealed, damaged, is_damage, pieces, read};
 
 const FOLDER: &str = "tables";
 const DRAFTS: &str = "drafts";
 const SET_ASIDE: &str = "set-aside";
 const IDENTITY: &str = "disk";
-const STAMP: &str = "stamp";
 const EXTENSION: &str = ".parquet";
 
 pub struct Folder {
@@ -42,7 +44,7 @@ pub struct Folder {
     budget: Arc<Disk>,
     /// Held while a file is given or loses its name, so that the two never disagree.
     copies: Mutex<BTreeMap<FileId, Copy>>,
-    stamp: Mutex<Option<Stamp>>,
+    last_commit: Mutex<LastCommit>,
     /// The serial number of the inventory on which removals must rest.
     fence: Mutex<u64>,
     _lock: File,
@@ -87,20 +89,13 @@ impl Folder {
         if WORKER.is_emptied(dir) {
             absent_is_fine(fs::remove_file(dir.join(ARCHIVE)))?;
         }
-        let numbers = |name| {
-            let text = absent_is_fine(fs::read(path.join(name)))?;
-            let text = String::from_utf8_lossy(&text);
-            let words = text.split_whitespace().map(|word| u64::from_str_radix(word, 16));
-            io::Result::Ok(words.collect::<Result<Vec<_>, _>>().unwrap_or_default())
-        };
-        let disk = DiskId(numbers(IDENTITY)?.first().copied().unwrap_or_else(rand::random));
-        let stamp = match numbers(STAMP)?[..] {
-            [revision, epoch] => Some(Stamp { revision, epoch: EpochId(epoch) }),
-            _ => None,
-        };
-        let (copies, stamp, fence) = (Mutex::default(), stamp.into(), rand::random::<u64>().into());
+        let identity = absent_is_fine(fs::read(path.join(IDENTITY)))?;
+        let identity = u64::from_str_radix(String::from_utf8_lossy(&identity).trim(), 16);
+        let disk = DiskId(identity.unwrap_or_else(|_| rand::random()));
+        let last_commit = Mutex::new(LastCommit::read(&path)?);
+        let (copies, fence) = (Mutex::default(), rand::random::<u64>().into());
         let archive = ArchiveFile::new(dir, budget.clone());
-        let folder = Self { disk, archive, path, budget, copies, stamp, fence, _lock: lock };
+        let folder = Self { disk, archive, path, budget, copies, last_commit, fence, _lock: lock };
         folder.lay_out()?;
         // The worker's folder may be new as well. One that it cannot open, it has not made.
         let above = std::path::absolute(dir)?;
@@ -115,8 +110,7 @@ impl Folder {
     fn lay_out(&self) -> io::Result<()> {
         fs::create_dir_all(self.path.join(DRAFTS))?;
         self.overwrite(IDENTITY, &format!("{}\n", self.disk))?;
-        let stamp = self.stamp.lock();
-        self.overwrite(STAMP, &stamp.map(stamp_line).unwrap_or_default())?;
+        self.last_commit.lock().write()?.sync_data()?;
         self.path.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())
     }
 
@@ -146,16 +140,36 @@ impl Folder {
         }
     }
 
-    pub fn remember(&self, stamp: Stamp) -> io::Result<()> {
+    pub fn remember(&self, commit: Stamp, replica_set: &[String]) -> io::Result<()> {
+        self.note_commit(commit, replica_set)?.sync_data()
+    }
+
+    fn note_commit(&self, commit: Stamp, replica_set: &[String]) -> io::Result<File> {
         if !self.path.join(IDENTITY).exists() {
             self.lay_out()?;
         }
-        let mut latest = self.stamp.lock();
-        if latest.is_none_or(|latest| latest.revision < stamp.revision) {
-            self.overwrite(STAMP, &stamp_line(stamp))?;
-            *latest = Some(stamp);
+        self.last_commit.lock().advance(commit, replica_set)
+    }
+
+    pub fn describe_replica(&self) -> io::Result<ReplicaStatus> {
+        self.check_id()?;
+        // A replica that cannot be read is as good as none, and the copies still serve.
+        let replica = self.archive.look().unwrap_or_default();
+        Ok(self.last_commit.lock().describe(replica))
+    }
+
+    pub fn extend_replica(&self, piece: ArchivePiece) -> io::Result<ReplicaStatus> {
+        self.check_id()?;
+        let told = self.last_commit.lock().id();
+        if piece.end.as_ref().zip(told).is_some_and(|(end, told)| !end.may_follow(told)) {
+            return self.describe_replica();
         }
-        Ok(())
+        let replica = self.archive.extend(&piece)?;
+        if let Some(end) = piece.end.filter(|end| replica.head == Some(end.span.mark)) {
+            // It shows the commit if the replica is damaged. The replica has been synced, so this need not be.
+            self.note_commit(end.span.mark.stamp, &end.replica_set)?;
+        }
+        Ok(self.last_commit.lock().describe(replica))
     }
 
     fn place(&self, id: FileId) -> PathBuf {
@@ -317,10 +331,7 @@ impl Folder {
         let disk = self.path.ancestors().find_map(|folder| rustix::fs::statvfs(folder).ok());
         let free = disk.map_or(u64::MAX, |disk| disk.f_bavail * disk.f_frsize);
         let room = self.budget.room_to_keep().min(Bytes(free));
-        // An archive that cannot be read is as good as none, and the copies still serve.
-        let archive = self.archive.look().unwrap_or_default();
-        let stamp = archive.head.map(|head| head.stamp).max(*self.stamp.lock());
-        Ok(Inventory { serial, stamp, archive, room, copies })
+        Ok(Inventory { serial, replica: self.describe_replica()?, room, copies })
     }
 
     /// Does nothing if another inventory has been fenced since the one with this serial number.
@@ -371,10 +382,6 @@ impl Fingerprint {
     }
 }
 
-fn stamp_line(stamp: Stamp) -> String {
-    format!("{:016x} {}\n", stamp.revision, stamp.epoch)
-}
-
 fn list(folder: &Path) -> io::Result<Vec<(FileId, Fingerprint)>> {
     let mut found = Vec::new();
     for entry in folder.read_dir()? {
@@ -397,6 +404,8 @@ pub fn absent_is_fine<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
 
 #[cfg(test)]
 mod tests {
+    use pivotwell_protocol::EpochId;
+
     use super::*;
 
     fn open(dir: &Path) -> Folder {
@@ -429,14 +438,14 @@ mod tests {
         let before = open(dir.path());
         before.vouch_for(id, &before.admit(before.incoming().unwrap(), id).unwrap()).unwrap();
         let stamp = |revision| Stamp { revision, epoch: EpochId(u64::MAX) };
-        [7, 3].into_iter().for_each(|revision| before.remember(stamp(revision)).unwrap());
+        [7, 3].into_iter().for_each(|revision| before.remember(stamp(revision), &[]).unwrap());
         let disk = before.disk;
         assert!(Folder::open(dir.path(), Disk::new(Bytes::mib(1))).is_err());
         drop(before);
 
         let after = open(dir.path());
         let found = after.inventory(false).unwrap();
-        assert_eq!((after.disk, found.stamp), (disk, Some(stamp(7))));
+        assert_eq!((after.disk, found.replica.last_commit), (disk, Some(stamp(7))));
         assert_eq!(found.copies, [(id, Bytes(0), Health::Unverified)]);
     }
 }

@@ -12,6 +12,7 @@
 mod archive;
 mod copying;
 mod folder;
+mod last_commit;
 mod reader;
 mod scrub;
 mod seal;

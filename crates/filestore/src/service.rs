@@ -42,8 +42,11 @@ impl FileService for FileStore {
                 files.retain(|&id| !folder.is_good(id) && folder.verify(id, None, drop).is_err());
                 Ok(FileReply::Lacking(files))
             }),
-            FileRequest::Remember(stamp) => {
-                self.reply(move |folder| folder.remember(stamp).map(|()| FileReply::Done))
+            FileRequest::Remember { commit, replica_set } => self.reply(move |folder| {
+                folder.remember(commit, &replica_set).map(|()| FileReply::Done)
+            }),
+            FileRequest::DescribeReplica => {
+                self.reply(|folder| folder.describe_replica().map(FileReply::Replica))
             }
             FileRequest::Inventory { fence } => {
                 self.reply(move |folder| folder.inventory(fence).map(FileReply::Inventory))
@@ -52,7 +55,7 @@ impl FileService for FileStore {
                 folder.remove(inventory, &delete, &set_aside).map(|()| FileReply::Done)
             }),
             FileRequest::ExtendArchive(piece) => {
-                self.reply(move |folder| folder.archive.extend(&piece).map(FileReply::Archive))
+                self.reply(move |folder| folder.extend_replica(piece).map(FileReply::Replica))
             }
             FileRequest::ReadArchive => with_end(self.clone().archived_bytes()),
         }

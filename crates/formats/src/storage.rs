@@ -6,6 +6,7 @@
 mod answers;
 mod bucket;
 mod credentials;
+pub mod dated;
 mod drafts;
 mod export;
 mod folders;

@@ -54,10 +54,20 @@ pub struct FileId {
 
 /// A commit in the catalog's history. Each disk remembers the latest that it was told of, and a
 /// catalog that does not know that commit is older than the disk's files.
+///
+/// No two commits share an id, even if the database has gone back between them: the commits of one
+/// `epoch` follow each other, and a coordinator that does not find its last one draws a new epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stamp {
     pub revision: u64,
     pub epoch: EpochId,
+}
+
+impl Stamp {
+    /// Whether a catalog that has the commits `latest` has this one.
+    pub fn is_implied_by(self, latest: &[Self]) -> bool {
+        latest.iter().any(|it| it.epoch == self.epoch && it.revision >= self.revision)
+    }
 }
 
 /// A disk, and the worker that had it last.
@@ -171,23 +181,32 @@ pub enum FileRequest {
     Keep { file: Arc<File>, urgency: Urgency },
     /// Answered with those of the files of which the disk has no good copy.
     Lacks(Vec<FileId>),
-    /// Remember this commit, on disk, unless a later one is remembered.
-    Remember(Stamp),
+    /// Remember this commit and the workers that keep the catalog's replicas, on disk, unless a later
+    /// commit is remembered.
+    Remember { commit: Stamp, replica_set: Vec<String> },
     /// If `fence`, no [`Self::Remove`] that rests on an earlier inventory is obeyed from now on.
     Inventory { fence: bool },
     /// `set_aside` are moved to a folder that only a person empties.
     Remove { inventory: u64, delete: Vec<FileId>, set_aside: Vec<FileId> },
-    /// Answered with the archive as it is afterwards, whether or not the record fitted.
+    /// Answered with the disk's [`ReplicaStatus`].
+    DescribeReplica,
+    /// Answered with the status as it is afterwards, whether or not the record fitted.
     ExtendArchive(ArchivePiece),
     /// The bytes of the archive's records, oldest first.
     ReadArchive,
 }
 
-/// A disk's archive of the catalog: a snapshot, and records of what has changed since. Only a
-/// catalog of the cluster has the key to them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Archive {
-    /// How far it goes without a gap.
+/// What a disk knows of the catalog. Every disk has a commit id, and a few have a replica: a snapshot,
+/// and records of what has changed since. Only a catalog of the cluster has the key to them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// The latest that it has been told of, or has in its replica.
+    pub last_commit: Option<Stamp>,
+    /// The workers that kept the replicas by then.
+    pub replica_set: Vec<String>,
+    /// Its folder has been put back from a copy since it was last told, so it may have forgotten more.
+    pub was_put_back: bool,
+    /// How far its replica goes without a gap.
     pub head: Option<ArchiveMark>,
     /// So many records follow its snapshot that a new one should take their place.
     pub is_long: bool,
@@ -220,12 +239,35 @@ pub struct ArchivePiece {
     pub offset: u64,
     pub bytes: Vec<u8>,
     /// Set in the last.
-    pub span: Option<ArchiveSpan>,
+    pub end: Option<RecordEnd>,
 }
 
-impl Archive {
-    pub fn has(&self, stamp: Stamp) -> bool {
-        self.head.is_some_and(|head| head.stamp.revision >= stamp.revision)
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecordEnd {
+    pub span: ArchiveSpan,
+    /// Commits that the sender's catalog has: the last of each epoch since the span began, and those
+    /// that the disk last reported.
+    pub known: Vec<Stamp>,
+    pub replica_set: Vec<String>,
+}
+
+impl RecordEnd {
+    /// Whether a disk that remembers `commit` may take the record. It must not if that would cover
+    /// up a commit which the sender's catalog lacks.
+    pub fn may_follow(&self, commit: Stamp) -> bool {
+        commit.revision > self.span.mark.stamp.revision || commit.is_implied_by(&self.known)
+    }
+}
+
+impl ReplicaStatus {
+    /// Whether its replica has the commit, given that the catalog has all of [`Self::commits`].
+    pub fn has(&self, commit: Stamp) -> bool {
+        self.head.is_some_and(|head| head.stamp.revision >= commit.revision)
+    }
+
+    /// All that it remembers, the latest first.
+    pub fn commits(&self) -> impl Iterator<Item = Stamp> + use<> {
+        self.last_commit.into_iter().chain(self.head.map(|head| head.stamp))
     }
 }
 
@@ -245,7 +287,7 @@ pub enum FileReply {
     Done,
     Lacking(Vec<FileId>),
     Inventory(Inventory),
-    Archive(Archive),
+    Replica(ReplicaStatus),
     Failed(Error),
 }
 
@@ -253,8 +295,7 @@ pub enum FileReply {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inventory {
     pub serial: u64,
-    pub stamp: Option<Stamp>,
-    pub archive: Archive,
+    pub replica: ReplicaStatus,
     /// How much more it can store.
     pub room: Bytes,
     pub copies: Vec<(FileId, Bytes, Health)>,

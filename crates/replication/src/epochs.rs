@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pivotwell_protocol::{EpochId, FileId, Stamp};
+use pivotwell_protocol::{EpochId, FileId, ReplicaStatus, Stamp};
 use serde::{Deserialize, Serialize};
 
 /// A catalog that is accepted goes on from this far ahead, beyond any revision that a disk remembers.
@@ -59,7 +59,7 @@ impl Epochs {
     }
 
     /// Whether the catalog has this commit, or has been accepted without it. If not, it is older
-    /// than the witness that remembers the commit, or is another cluster's.
+    /// than the disk that remembers the commit, or is another cluster's.
     pub fn know(&self, stamp: Stamp) -> bool {
         stamp.revision == 0
             || self
@@ -67,6 +67,11 @@ impl Epochs {
                 .get(&stamp.epoch)
                 .is_some_and(|it| it.doubted || it.committed >= stamp.revision)
             || self.stamp().is_some_and(|last| has_leapt(stamp.revision, last.revision))
+    }
+
+    /// A commit that the disk remembers, and the catalog lacks.
+    pub fn first_unknown(&self, disk: &ReplicaStatus) -> Option<Stamp> {
+        disk.commits().find(|&commit| !self.know(commit))
     }
 
     /// No query reads the table as of an earlier revision, and none will.

@@ -1,15 +1,27 @@
-//! Decides which copies of stored files to make, to believe in and to delete.
+//! The pure decisions about replicas: those of stored files, and those of the catalog.
 //!
-//! It is pure, and remembers nothing. Each round it is shown what the catalog lists and what the
+//! For files it remembers nothing. Each round it is shown what the catalog lists and what the
 //! disks really hold, and says what would bring the two closer. A step that is lost, repeated or
 //! taken by another coordinator is simply seen in the next round.
+//!
+//! For the catalog, one database orders the commits, and three rules keep it from losing any:
+//!
+//! 1. A commit is confirmed by a quorum of a recorded set of replicas: [`ReplicaSet`].
+//! 2. Each commit has a random id, by which a process notices that it is gone: [`SeenCommits`].
+//! 3. After every start or interruption, the replicas must prove the catalog current: [`judge`].
 
 mod epochs;
 mod merging;
+mod proof;
+mod replica_set;
 mod round;
+mod seen_commits;
 #[cfg(test)]
 mod tests;
 
 pub use epochs::{Activity, Epoch, Epochs, Fate, LEAP, has_leapt};
 pub use merging::to_merge;
+pub use proof::{Evidence, LocalRecord, Report, Verdict, judge};
+pub use replica_set::{Availability, Candidate, MOST_REPLICAS, Replica, ReplicaSet};
 pub use round::{DiskState, FileState, Plan, Presence, Survey, Transfer, plan, salvageable};
+pub use seen_commits::{LoggedCommit, SeenCommits};

@@ -44,6 +44,8 @@ pub struct Scheduler {
     admission: Admission,
     shares: Shares,
     restarts: Restarts,
+    /// By name, the workers that must hand a replica of the catalog over before they leave.
+    catalog_replicas: BTreeSet<String>,
     now: Duration,
     /// When there last was an active worker, or nothing to wait for one.
     served_at: Duration,
@@ -312,11 +314,17 @@ impl Scheduler {
         }
     }
 
+    pub fn keep_catalog_replicas(&mut self, workers: BTreeSet<String>) {
+        self.catalog_replicas = workers;
+    }
+
     /// Ends the stream of each draining worker that no query would miss, which lets it exit.
     fn dismiss_drained(&mut self, actions: &mut Vec<Action>) {
+        const FOR_A_HANDOVER: Duration = Duration::from_secs(5);
         let drained = self.workers.iter().filter(|&(id, it)| {
             let elapsed = self.now.saturating_sub(it.draining_since);
             it.draining
+                && (elapsed > FOR_A_HANDOVER || !self.catalog_replicas.contains(&it.hello.name))
                 && restarts::may_leave(it, elapsed, || {
                     reliance(&self.running, &self.workers, id, self.now)
                 })

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pivotwell_protocol::{DiskId, EpochId, Error, FileId, Result, SqlState, Stamp, WrittenFile};
+use pivotwell_protocol::{DiskId, EpochId, Error, FileId, Result, SqlState, WrittenFile};
 
 use super::{Description, Layout, REVISION, encode};
 use crate::contents::{Edit, Written};
@@ -102,7 +102,7 @@ impl Catalog {
 
     /// Notes the stored tables that an earlier version has dropped or replaced. A commit notes its own.
     pub fn note_dropped(&self, epoch: EpochId) -> Result<()> {
-        self.database().write(Durability::Now, |db| mark_dropped(db, stamp(db, epoch)?.revision))
+        self.write_stamped(|db| mark_dropped(db, revise_in(db, epoch)?))
     }
 
     /// For a change that is safe to repeat.
@@ -114,15 +114,15 @@ impl Catalog {
 }
 
 /// Raises the revision for a change to what tables hold. An epoch that was given up cannot.
-pub(crate) fn stamp(db: &Transaction, epoch: EpochId) -> Result<Stamp> {
-    let revision = db.advance(REVISION, 1)?;
-    let sql = "UPDATE epochs SET committed = $1 WHERE id = $2 AND closed = 0";
-    if db.execute(sql, &values![revision, epoch.0 as i64])? == 0 {
+pub(crate) fn revise_in(db: &Transaction, epoch: EpochId) -> Result<u64> {
+    // An update, so that the epoch cannot be closed before this commits.
+    let sql = "UPDATE epochs SET closed = 0 WHERE id = $1 AND closed = 0";
+    if db.execute(sql, &values![epoch.0 as i64])? == 0 {
         let message = "the write was given up, since its coordinator was silent for too long";
         return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message)
             .with_hint("Nothing has changed. Run the statement again."));
     }
-    Ok(Stamp { revision, epoch })
+    db.advance(REVISION, 1)
 }
 
 /// Whether rows were added to the table after `revision`.

@@ -3,15 +3,14 @@
 use std::sync::Arc;
 
 use pivotwell_protocol::{EpochId, Error, Holder, Result, Stamp};
-use pivotwell_replication::{Activity, Epoch, Epochs, LEAP};
+use pivotwell_replication::{Activity, Epoch, Epochs, LEAP, Replica};
 
-use super::changes::stamp;
-use super::disks::note_witnesses;
+use super::disks::note_present;
 use super::{REVISION, decode, encode};
 use crate::archive::begin_lineage;
-use crate::database::{SYNCS, repeated};
+use crate::database::{SYNCS, repeated, unproven};
 use crate::history::forget_running_queries;
-use crate::{Catalog, Durability, Transaction, values};
+use crate::{Catalog, Durability, Transaction, replica_set, values};
 
 /// When a coordinator last reported, and last renewed its lease.
 const SIGN_OF_LIFE: &str = "heard_at
@@ -25,10 +24,12 @@ pub struct SignOfLife {
     sign: i64,
 }
 
-/// With what this process stamps its changes, and the last stamp that it has left.
+/// The ids of this process's commits.
 #[derive(Default)]
 pub(crate) struct Stamps {
-    epoch: Option<EpochId>,
+    /// The last that it has tried to commit, or revision 0 of a new epoch. `None` if it has no epoch.
+    tried: Option<Stamp>,
+    /// The last that is known to have committed.
     last: Option<Stamp>,
 }
 
@@ -41,33 +42,48 @@ impl Catalog {
                 "INSERT INTO epochs VALUES ($1, 0, now_micros(), 0, 0, $2) ON CONFLICT DO NOTHING";
             db.execute(sql, &values![epoch.0 as i64, activity]).map(drop)
         })?;
-        self.0.stamps.lock().epoch = Some(epoch);
+        self.0.stamps.lock().tried = Some(Stamp { revision: 0, epoch });
         Ok(())
     }
 
-    /// Commits a change that a client will be told of, with a stamp that an older catalog lacks.
+    /// Commits a change that a client will be told of, with a commit id that an older catalog lacks.
+    /// It is refused in a catalog that may be stale, which could then no longer be recovered.
     pub(crate) fn write_stamped<T>(&self, change: impl Fn(&Transaction) -> Result<T>) -> Result<T> {
-        let epoch = self.0.stamps.lock().epoch;
-        let leave_stamp = |db: &Transaction, epoch: EpochId| {
-            let revision = db.advance(REVISION, 1)?;
-            let sql = "UPDATE epochs SET committed = $1 WHERE id = $2";
-            db.execute(sql, &values![revision, epoch.0 as i64]).map(|_| Stamp { revision, epoch })
-        };
-        let has_committed = |db: &Transaction, (stamp, _): &(Option<Stamp>, T)| {
-            let stamp = stamp.ok_or_else(|| Error::internal("it has left no stamp"))?;
+        self.write_with_commit_id(|db| {
+            self.proven_period().ok_or_else(unproven).and_then(|_| change(db))
+        })
+    }
+
+    fn write_with_commit_id<T>(&self, change: impl Fn(&Transaction) -> Result<T>) -> Result<T> {
+        let has_committed = |db: &Transaction, (_, stamp): &(T, Option<Stamp>)| {
+            let stamp = stamp.ok_or_else(|| Error::internal("it has left no commit id"))?;
             let sql = "SELECT committed FROM epochs WHERE id = $1";
             Ok(db.value(sql, &values![stamp.epoch.0 as i64])? >= Some(stamp.revision))
         };
-        let mark = |db: &Transaction| match epoch {
-            Some(epoch) => leave_stamp(db, epoch).map(Some),
-            // It has no epoch yet, so an archive could not tell a catalog that lacks this change.
-            None => begin_lineage(db).map(|()| None),
-        };
-        let (stamp, value) =
-            self.database().write_for_certain(|db| Ok((mark(db)?, change(db)?)), has_committed)?;
+        let write = |db: &Transaction| Ok((change(db)?, self.add_commit_id(db)?));
+        let (value, stamp) = self.database().write_for_certain(write, has_committed)?;
         let mut stamps = self.0.stamps.lock();
         stamps.last = stamps.last.max(stamp);
         Ok(value)
+    }
+
+    /// An epoch's ids go on only from the last that was tried. That one may have reached a disk before
+    /// the database lost it, and a later id of its epoch would claim that the catalog has it.
+    fn add_commit_id(&self, db: &Transaction) -> Result<Option<Stamp>> {
+        let Some(tried) = self.0.stamps.lock().tried else {
+            // Without an id, a replica could not tell a catalog that lacks this change.
+            return begin_lineage(db).map(|()| None);
+        };
+        let mut id = Stamp { revision: db.advance(REVISION, 1)?, epoch: tried.epoch };
+        let sql =
+            "UPDATE epochs SET committed = $1 WHERE id = $2 AND committed = $3 AND doubted = 0";
+        if db.execute(sql, &values![id.revision, id.epoch.0 as i64, tried.revision])? == 0 {
+            id.epoch = EpochId(rand::random());
+            let epoch = Epoch { committed: id.revision, ..Epoch::default() };
+            add_epochs(db, &Epochs([(id.epoch, epoch)].into()))?;
+        }
+        self.0.stamps.lock().tried = Some(id);
+        Ok(Some(id))
     }
 
     /// Of this process's last change to a table, a view or a user.
@@ -116,7 +132,7 @@ impl Catalog {
     }
 
     /// Declares that this catalog is the cluster's, though disks remember the later commits `ahead`.
-    /// Its witnesses are from now on the disks that were `heard`, and those that join later.
+    /// If the disks that were `heard` are no commit quorum, they become the catalog's replicas.
     pub fn accept_as_latest(
         &self,
         own: EpochId,
@@ -124,7 +140,8 @@ impl Catalog {
         heard: &[Arc<Holder>],
     ) -> Result<()> {
         let no_activity = encode(&Activity::default())?;
-        self.database().write(Durability::Now, |db| {
+        let present = Vec::from_iter(heard.iter().map(|it| Replica::from(&**it)));
+        self.write_with_commit_id(|db| {
             db.execute_each(
                 "INSERT INTO epochs VALUES ($1, 0, 0, 1, 1, $2) ON CONFLICT (id) DO NOTHING",
                 ahead.iter().map(|stamp| values![stamp.epoch.0 as i64, no_activity]),
@@ -134,10 +151,12 @@ impl Catalog {
             let latest = ahead.iter().map(|stamp| stamp.revision).max().unwrap_or(0);
             let leapt =
                 db.advance(REVISION, latest.saturating_sub(db.counter(REVISION)?) + LEAP)?;
-            note_witnesses(db, heard, leapt)?;
+            note_present(db, heard, leapt)?;
             forget_running_queries(db)?;
-            begin_lineage(db)?;
-            stamp(db, own).map(drop)
+            replica_set::load(db)?
+                .forced(&present)
+                .map_or(Ok(()), |it| replica_set::save(db, &it))?;
+            begin_lineage(db)
         })
     }
 }

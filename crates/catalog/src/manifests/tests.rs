@@ -44,7 +44,7 @@ fn commit_as(catalog: &Catalog, checked: Checked, change: Change, parts: &[u64])
     let shared = files.iter().cloned().map(Arc::new).collect();
     catalog.write(change, shared, Clone::clone, Default::default())?;
     let files = catalog.written().into_keys().map(|table| (table, files.clone())).collect();
-    catalog.commit(&Commit { writes: vec![checked], term, files }).map(drop)
+    catalog.commit(&Commit { writes: vec![checked], term, files })
 }
 
 /// A catalog with the table `t`, of the files 1 and 2.

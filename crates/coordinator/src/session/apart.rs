@@ -114,7 +114,7 @@ impl Engine {
         tables: &Tables,
         reader: &Identity,
     ) -> Result<Vec<Relation>> {
-        self.storage.await_catalog().await?;
+        let proof = self.storage.await_proof().await?;
         let (tables, reader) = (tables.clone(), self.logins.current(reader).await?);
         let views = planning::describe_views(self, &tables, &reader).await?;
         let listing = async move {
@@ -154,6 +154,7 @@ impl Engine {
             }
             Ok(relations)
         };
-        self.threads.run(listing).await
+        let relations = self.threads.run(listing).await;
+        self.storage.check_proof(proof).await.and(relations)
     }
 }

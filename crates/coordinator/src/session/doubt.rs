@@ -5,21 +5,44 @@ use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast;
 use pivotwell_catalog::Catalog;
 use pivotwell_dialect::to_error;
-use pivotwell_protocol::Result;
+use pivotwell_protocol::{Error, Result};
 
 use super::statement::{Command, Place};
 use super::{Session, Statement};
+use crate::storage::Proof;
 
 /// The system tables that show the nodes as they are now.
 const OF_THE_NODES: [&str; 2] = ["system.workers", "system.coordinators"];
 
 impl Session {
-    /// Fails if `statement` would rest on a catalog that is not known to be the latest.
-    pub(super) async fn await_catalog(&self, statement: &Statement) -> Result<()> {
-        use Command::*;
+    /// Fails if `statement` would rest on a catalog that is not known to be current. `None` if it
+    /// rests on none.
+    pub(super) async fn await_catalog(&self, statement: &Statement) -> Result<Option<Proof>> {
         let storage = &self.engine.storage;
-        let is_exempt = match statement.command {
-            _ if storage.believes_catalog() => true,
+        match !storage.believes_catalog() && self.is_exempt(statement).await? {
+            true => Ok(None),
+            false => self.interrupt.guard(storage.await_proof()).await.map(Some),
+        }
+    }
+
+    /// For after `statement` has read the catalog, and before its client hears the outcome.
+    pub(super) async fn check_catalog(
+        &self,
+        statement: &Statement,
+        proof: Option<Proof>,
+    ) -> Result<()> {
+        let storage = &self.engine.storage;
+        match proof.filter(|it| !storage.still_holds(*it)) {
+            Some(proof) if !self.is_exempt(statement).await? => {
+                self.interrupt.guard(storage.check_proof(proof)).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn is_exempt(&self, statement: &Statement) -> Result<bool> {
+        use Command::*;
+        Ok(match statement.command {
             Set { .. } | ResetAll | Show(_) | Transaction(_) | Nothing(_) | Maintenance(_) => true,
             Fetch { .. } | Close(_) | Deallocate(_) | DiscardAll | Cancel(_) => true,
             Query(_) | Define if self.identity.admin => {
@@ -29,14 +52,15 @@ impl Session {
                 self.off_thread(asking).await?
             }
             _ => false,
-        };
-        if is_exempt { Ok(()) } else { self.interrupt.guard(storage.await_catalog()).await }
+        })
     }
 }
 
 fn takes_nothing_from(catalog: &Catalog, statement: &Statement) -> Result<bool> {
-    // With no tables at all, a statement that names one ends in an error by itself.
-    let is_empty = catalog.tables().is_empty() && catalog.views()?.is_empty();
+    // In a new catalog, a statement that names a table ends in an error by itself. A catalog that has
+    // gone back must not say that the table does not exist.
+    let is_new = || Ok::<_, Error>(catalog.epochs()?.stamp().is_none() && !catalog.has_moved()?);
+    let is_empty = catalog.tables().is_empty() && catalog.views()?.is_empty() && is_new()?;
     Ok(match statement.place() {
         Some(Place::Coordinator) => {
             let (named, _) =

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pivotwell_catalog::{Catalog, Commit, disks_changed};
+use pivotwell_catalog::{Catalog, Commit, disks_changed, unproven};
 use pivotwell_protocol::{Error, Result, Term, WriteId, WrittenFile};
 
 use super::Storage;
-use super::writing::{Write, by_holder};
+use super::writing::Write;
 
 const WRITES_SECURED_AT_ONCE: usize = 16;
 
@@ -49,24 +49,17 @@ impl Committing {
     /// Goes on to its end, whether or not anyone waits. `term` is that of a query that ends with it.
     pub async fn commit(mut self, term: Option<Term>) -> Result<()> {
         let committing = tokio::spawn(async move {
-            let stamp = loop {
+            loop {
                 let writes = self.writes.iter().map(|write| write.checked()).collect();
                 let commit = Commit { writes, term, files: self.files.clone() };
                 let catalog = self.catalog.clone();
-                let committing = self.storage.blocking(move |storage| {
-                    storage.check_catalog()?;
-                    catalog.commit(&commit)
-                });
-                match committing.await {
+                match self.storage.blocking(move |_| catalog.commit(&commit)).await {
                     Err(error) if error == disks_changed() => self.secure().await?,
+                    Err(error) if error == unproven() => self.storage.await_catalog().await?,
                     outcome => break outcome?,
                 }
-            };
-            let holders = by_holder(&Vec::from_iter(self.files.into_values().flatten()));
-            match stamp {
-                Some(stamp) => self.storage.witness(stamp, holders.into_keys().collect()).await,
-                None => self.storage.witness_changes().await,
             }
+            self.storage.confirm_changes().await
         });
         committing.await.map_err(Error::internal)?
     }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pivotwell_protocol::{Archive, Bytes, DiskId, Holder, Mount, Result, Stamp};
+use pivotwell_catalog::Catalog;
+use pivotwell_protocol::{Bytes, DiskId, Holder, Mount, ReplicaStatus, Result, Stamp};
+use pivotwell_replication::ReplicaSet;
 use pivotwell_sql::system::{WorkerRow, WorkerState};
 
 use super::Storage;
@@ -42,17 +44,21 @@ pub(super) struct Member {
     pub reconciled: bool,
     /// It remembers this commit, and the catalog does not.
     pub ahead: Option<Stamp>,
-    /// It has been told of some commit, and so by a catalog that was believed.
-    pub remembers: bool,
-    /// As it was when the disk last said so.
-    pub archive: Archive,
-    /// Held while its archive is brought up to a commit.
-    pub archiving: Arc<tokio::sync::Mutex<()>>,
+    /// What it knew of the catalog when it last said so.
+    pub replica: ReplicaStatus,
+    /// The catalog replica that it is, if its worker has another name now and no worker has that one.
+    pub former_name: Option<String>,
+    /// Held while its replica is brought up to a commit.
+    pub sending: Arc<tokio::sync::Mutex<()>>,
+    /// When it last failed to write its replica, unless it has succeeded since.
+    pub replica_failed_at: Option<Instant>,
+    /// It has been considered for the catalog's replicas since its worker last started or began to drain.
+    pub is_reviewed: bool,
     /// Since when it has not been live, or has given no inventory.
     pub missed_since: Option<Instant>,
     pub failed_at: Option<Instant>,
     pub retiring: bool,
-    /// The catalog lists a copy on it, be it only of a kept file.
+    /// The catalog lists a copy on it, be it only of a kept file, or it is a catalog replica.
     pub is_needed: bool,
     /// The copies that it has of the files that hold tables' rows.
     pub files: u64,
@@ -66,6 +72,10 @@ impl DiskRegistry {
 
     pub fn serves(&self, disk: DiskId) -> bool {
         self.members.get(&disk).is_some_and(Member::serves)
+    }
+
+    pub fn has_heard(&self, disk: DiskId) -> bool {
+        self.members.get(&disk).is_some_and(Member::is_heard)
     }
 
     /// The disks that may be given new copies, in the order of their ids.
@@ -91,6 +101,7 @@ impl DiskRegistry {
                 if member.live && worker.is_none() {
                     (member.changes, member.inventories_missed) = (member.changes + 1, 0);
                 }
+                member.is_reviewed &= member.draining || !now.1;
                 (member.live, member.draining) = now;
                 if live.remove(disk).is_none() {
                     member.missed_since.get_or_insert_with(Instant::now);
@@ -110,9 +121,11 @@ impl DiskRegistry {
                 changes_recorded: 0,
                 reconciled: false,
                 ahead: earlier.and_then(|it| it.ahead),
-                remembers: false,
-                archive: Archive::default(),
-                archiving: Arc::default(),
+                replica: ReplicaStatus::default(),
+                former_name: None,
+                sending: Arc::default(),
+                replica_failed_at: None,
+                is_reviewed: false,
                 missed_since: Some(
                     earlier.and_then(|it| it.missed_since).unwrap_or(Instant::now()),
                 ),
@@ -147,11 +160,46 @@ impl Member {
         self.reconciled || self.ahead.is_some()
     }
 
+    /// Of the disks that one worker has had, the current one has the greatest.
+    pub fn recency(&self) -> impl Ord + use<> {
+        (self.live, self.missed_since)
+    }
+
+    /// Whether its replica of the catalog has the commit.
+    pub fn has(&self, commit: Stamp) -> bool {
+        self.ahead.is_none() && self.replica.has(commit)
+    }
+
+    pub fn is_in(&self, set: &ReplicaSet) -> bool {
+        set.contains(&self.holder.name) || self.former_name.is_some()
+    }
+
+    pub fn can_replicate(&self) -> bool {
+        self.serves() && self.replica_failed_at.is_none()
+    }
+
+    /// `ahead` is a commit that it remembers and the catalog lacks, if there is any.
+    pub fn note_ahead(&mut self, ahead: Option<Stamp>, catalog: &Catalog) {
+        if ahead.is_some() && self.ahead.is_none() {
+            tracing::error!(
+                worker = self.holder.name,
+                "the catalog is older than this worker's files"
+            );
+            catalog.withdraw_proof();
+        }
+        self.ahead = ahead;
+    }
+
+    /// Whether its worker may be shown as having joined. A backup made from then on names it as a replica.
+    fn has_joined(&self) -> bool {
+        self.reconciled && self.is_reviewed || self.ahead.is_some()
+    }
+
     fn state(&self) -> WorkerState {
         match self {
             Self { ahead: Some(_), .. } => WorkerState::Ahead,
             _ if self.has_failed() && !self.retiring => WorkerState::DiskFailed,
-            Self { reconciled: false, .. } => WorkerState::Joining,
+            _ if !self.has_joined() => WorkerState::Joining,
             Self { retiring: true, is_needed: false, .. } => WorkerState::Retired,
             Self { retiring: true, .. } => WorkerState::Retiring,
             _ => WorkerState::Active,
@@ -177,6 +225,7 @@ impl Storage {
             .send_if_modified(|disk_registry| disk_registry.follow(workers.clone()))
         {
             self.0.round_wanted.notify_one();
+            self.0.review_wanted.notify_one();
         }
         workers
     }
@@ -220,7 +269,7 @@ impl Storage {
             .borrow()
             .members
             .get(&disk.id)
-            .is_some_and(|it| it.run == disk.run && it.is_heard())
+            .is_some_and(|it| it.run == disk.run && it.has_joined())
     }
 
     /// Waits until `ready`, for no longer than `patience`. Says whether it is.

@@ -9,11 +9,9 @@ use pivotwell_protocol::{Error, FileReply, FileRequest, Health, Inventory, Resul
 use pivotwell_replication::Fate;
 
 use super::Storage;
-use super::disk_registry::{DiskRegistry, Member};
 
 /// After this long without a report, a coordinator's writes are given up and its pins lapse.
 const SILENT_COORDINATOR: Duration = Duration::from_secs(10);
-const FOR_A_ROUND: Duration = Duration::from_secs(20);
 
 impl Storage {
     /// The keeper first forgets the files that nothing needs any more, which makes them orphans.
@@ -82,6 +80,16 @@ impl Storage {
     /// it takes its share again.
     pub async fn set_retiring(&self, worker: String, retiring: bool) -> Result<()> {
         self.await_disks().await?;
+        if retiring {
+            let worker = worker.clone();
+            let checking = self.blocking(move |storage| {
+                storage.0.catalog.refresh()?;
+                storage.check_can_do_without(&worker)?;
+                storage.give_up_replica(&worker)
+            });
+            checking.await?;
+        }
+        self.await_commit_quorum().await?;
         self.blocking(move |storage| {
             let catalog = &storage.0.catalog;
             catalog.refresh()?;
@@ -107,7 +115,7 @@ impl Storage {
             Ok(())
         })
         .await?;
-        self.witness_changes().await
+        self.confirm_changes().await
     }
 
     fn check_can_do_without(&self, worker: &str) -> Result<()> {
@@ -123,57 +131,6 @@ impl Storage {
         let message =
             format!("too few workers would be left for the {copies} copies of \"{name}\"");
         Err(Error::new(SqlState::INSUFFICIENT_RESOURCES, message).with_hint("Add a worker first."))
-    }
-
-    /// Goes on with this catalog, though it lacks commits. Their files are set aside, not deleted.
-    pub async fn accept_catalog(&self) -> Result<()> {
-        match self.await_disks().await {
-            Err(error) if error.state == SqlState::NOT_IN_PREREQUISITE_STATE => {}
-            nothing_to_accept => return nothing_to_accept,
-        }
-        let mut ahead: Vec<_> =
-            self.0.disk_registry.borrow().ahead().map(|(_, stamp)| stamp).collect();
-        ahead.extend(self.0.witnesses.ahead());
-        let accepting = self.blocking(move |storage| {
-            let members = storage.0.disk_registry.borrow().members.clone().into_values();
-            let heard = Vec::from_iter(members.filter(Member::is_heard).map(|it| it.holder));
-            storage.0.catalog.accept_as_latest(storage.epoch(), &ahead, &heard)?;
-            storage.believe_catalog()?;
-            Ok(storage.0.catalog.epochs()?.stamp())
-        });
-        let accepted = accepting.await?;
-        self.await_reconciled().await;
-        match accepted {
-            Some(stamp) => self.witness(stamp, BTreeSet::new()).await,
-            None => Ok(()),
-        }
-    }
-
-    /// Brings an old catalog up to the last commit that any witness knows of. If the archives do not
-    /// go so far, it takes what they have, and fails.
-    pub async fn recover_catalog(&self) -> Result<()> {
-        match self.await_disks().await {
-            Err(error) if error.state == SqlState::NOT_IN_PREREQUISITE_STATE => {}
-            nothing_to_recover => return nothing_to_recover,
-        }
-        // The old catalog may know disks that are long gone, and the archives name others.
-        while self.restore_from_archives().await == Ok(true)
-            || self.await_witnesses().await.and(self.restore_from_archives().await)?
-        {}
-        self.await_catalog().await.map_err(|error| {
-            error.with_hint(
-                "The catalog has all that the archives of the live workers have. Start the other \
-                 workers, and try again. ALTER SYSTEM ACCEPT CATALOG gives up the rest.",
-            )
-        })?;
-        self.await_reconciled().await;
-        Ok(())
-    }
-
-    async fn await_reconciled(&self) {
-        self.0.round_wanted.notify_one();
-        let all = |it: &DiskRegistry| it.members.values().all(|it| it.reconciled || !it.live);
-        self.await_disk_registry(FOR_A_ROUND, all).await;
     }
 
     /// The tables that have files which no live worker has a copy of, with the number of those.

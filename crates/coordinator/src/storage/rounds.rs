@@ -12,13 +12,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
-use pivotwell_catalog::{Entry, Manifests, Relisting, is_uncommitted};
+use futures::future::{OptionFuture, join_all};
+use itertools::Itertools;
+use pivotwell_catalog::{Entry, Manifests, Period, Relisting, is_uncommitted};
 use pivotwell_protocol::{
     DiskId, Error, File, FileId, FileReply, FileRequest, Holder, Inventory, Result, SqlState,
     Stamp, Urgency,
 };
-use pivotwell_replication::{DiskState, Epochs, Fate, FileState, Plan, Presence, Survey, Transfer};
+use pivotwell_replication::{
+    DiskState, Epochs, Fate, FileState, Plan, Presence, ReplicaSet, Survey, Transfer,
+};
 
 use super::Storage;
 use super::disk_registry::{DiskRegistry, MOST_MISSED_INVENTORIES, Member};
@@ -45,6 +48,8 @@ struct Pause {
 /// What the disks answered.
 struct Asked {
     keeper: bool,
+    /// Of the catalog, before they were asked.
+    proven: Option<Period>,
     revision: u64,
     /// Any other transfer had ended before the disks were asked.
     underway: BTreeSet<Transfer>,
@@ -93,7 +98,7 @@ impl Storage {
 
     /// Returns how long it computed for.
     async fn round(&self) -> Result<Duration> {
-        let keeper = self.is_keeper();
+        let (proven, keeper) = (self.0.catalog.proven_period(), self.is_keeper());
         let preparing = self.blocking(move |storage| {
             let members = storage.record_disks()?;
             storage.list_open_writes()?;
@@ -116,21 +121,31 @@ impl Storage {
                 None => {}
             }
         }
-        let asked =
-            Asked { keeper, revision, underway, members, inventories, unreadable, unanswered };
+        let asked = Asked {
+            keeper,
+            proven,
+            revision,
+            underway,
+            members,
+            inventories,
+            unreadable,
+            unanswered,
+        };
         let began = Instant::now();
         let Errands { stamp, calls, transfers, more } =
             self.blocking(|it| it.decide(asked)).await?;
         let cost = began.elapsed();
-        // No disk hears of a commit, or deletes a file on its strength, before the archives have it.
-        let archiving = async {
-            match stamp.filter(|_| !calls.is_empty()) {
-                Some(stamp) => self.archive(stamp).await,
-                None => Ok(()),
+        if !calls.is_empty() {
+            // No disk hears of a commit, or deletes a file on its strength, before a quorum has it.
+            let set = self.replica_set().await?;
+            let replicating = async |commit| {
+                clock::timeout(FOR_A_SLOW_DISK, self.replicate(commit, &set)).await == Some(true)
+            };
+            if stamp.is_none() || OptionFuture::from(stamp.map(replicating)).await == Some(true) {
+                let replica_set = set.workers().unique().map_into().collect();
+                let remember = stamp.map(|commit| FileRequest::Remember { commit, replica_set });
+                join_all(calls.into_values().map(|call| self.make_call(call, &remember))).await;
             }
-        };
-        if clock::timeout(FOR_A_SLOW_DISK, archiving).await == Some(Ok(())) {
-            join_all(calls.into_values().map(|call| self.make_call(call, stamp))).await;
         }
         for (transfer, target, file) in transfers {
             self.0.underway.lock().insert(transfer);
@@ -170,7 +185,7 @@ impl Storage {
 
     fn decide(&self, mut asked: Asked) -> Result<Errands> {
         let catalog = &self.0.catalog;
-        let epochs = catalog.epochs()?;
+        let (recorded, epochs) = (self.0.local_record.commit(), catalog.epochs()?);
         // Whoever accepts a catalog closes all other epochs, and no write must begin in one.
         if epochs.0.get(&self.epoch()).is_some_and(|own| own.closed) {
             self.report()?;
@@ -178,8 +193,9 @@ impl Storage {
         catalog.refresh()?;
         let manifests = catalog.manifests()?;
         self.note_answers(&mut asked, &epochs);
-        if self.check_catalog().is_err() {
-            self.note_reconciled(&asked, &manifests);
+        let set = catalog.replica_set()?;
+        if self.worker_ahead().is_some() || recorded.is_some_and(|it| !epochs.know(it)) {
+            self.note_reconciled(&asked, &manifests, &set);
             return Ok(Errands::default());
         }
         let mut errands = Errands::of_calls(&asked, &epochs);
@@ -188,17 +204,18 @@ impl Storage {
             file_states(&manifests, &epochs, asked.revision).unzip();
         let survey = Survey { disks: &disks, files: &files, underway: &asked.underway };
         let plan = pivotwell_replication::plan(&survey);
-        self.record(&plan, &entries, &asked, &manifests)?;
-        self.note_reconciled(&asked, &*catalog.manifests()?);
+        self.record(&plan, &entries, &asked, &manifests, &set)?;
+        self.note_reconciled(&asked, &*catalog.manifests()?, &set);
         errands.more = !plan.relistings.is_empty();
         if asked.keeper {
             errands.add_removals(&plan, &epochs);
             errands.transfers = self.routes(&plan, &entries, &manifests);
             errands.transfers.extend(self.salvages(&survey, &entries, &manifests));
         }
-        // A new disk that was told of a commit would pass for a witness.
-        let is_believed = self.0.witnesses.believe();
-        errands.calls.retain(|_, call| is_believed && call.is_behind || call.removes());
+        // A disk that is told of a commit vouches for the catalog, so it must be a proven one.
+        let is_proven = asked.proven.is_some() && asked.proven == catalog.proven_period();
+        errands.calls.retain(|_, call| is_proven && (call.is_behind || call.removes()));
+        errands.more |= asked.proven != catalog.proven_period();
         if !errands.calls.is_empty() {
             catalog.make_durable()?;
         }
@@ -229,14 +246,13 @@ impl Storage {
                     }
                     continue;
                 };
-                let ahead = inventory.stamp.filter(|&stamp| !epochs.know(stamp));
-                if ahead.is_some() && member.ahead.is_none() {
-                    let worker = &member.holder.name;
-                    tracing::error!(worker, "the catalog is older than this worker's files");
-                }
+                member.note_ahead(epochs.first_unknown(&inventory.replica), &self.0.catalog);
                 disk_registry.version += u64::from(member.has_failed());
-                (member.archive, member.remembers) = (inventory.archive, inventory.stamp.is_some());
-                (member.ahead, member.missed_since, member.inventories_missed) = (ahead, None, 0);
+                // A record that was sent meanwhile has brought a later answer.
+                if member.replica == asked.members[disk].replica {
+                    member.replica = inventory.replica.clone();
+                }
+                (member.missed_since, member.inventories_missed) = (None, 0);
             }
             let current =
                 |disk: &DiskId| asked.members[disk].run == disk_registry.members[disk].run;
@@ -245,7 +261,7 @@ impl Storage {
         });
     }
 
-    fn note_reconciled(&self, asked: &Asked, manifests: &Manifests) {
+    fn note_reconciled(&self, asked: &Asked, manifests: &Manifests, set: &ReplicaSet) {
         let mut held = BTreeMap::<DiskId, (u64, _)>::new();
         for manifest in manifests.tables.values() {
             for entry in manifest.entries() {
@@ -260,14 +276,17 @@ impl Storage {
         }
         self.0.disk_registry.send_modify(|disk_registry| {
             for (disk, member) in &mut disk_registry.members {
+                member.former_name = asked.former_name(&member.holder, manifests, set);
                 let answered =
                     asked.inventories.contains_key(disk) && asked.members[disk].run == member.run;
                 if answered && member.ahead.is_none() && !member.reconciled {
                     member.reconciled = true;
+                    self.0.proof_wanted.notify_one();
+                    self.0.review_wanted.notify_one();
                     disk_registry.version += 1;
                 }
                 member.retiring = manifests.disks.get(disk).is_some_and(|known| known.retiring);
-                member.is_needed = held.contains_key(disk);
+                member.is_needed = held.contains_key(disk) || set.contains(&member.holder.name);
                 (member.files, member.bytes) = held.get(disk).copied().unwrap_or_default();
             }
         });
@@ -285,7 +304,8 @@ impl Storage {
             let missed_since = member.and_then(|it| it.missed_since).unwrap_or(self.0.started);
             let presence = match inventories.get_mut(disk) {
                 Some(it) => {
-                    Presence::Present(Inventory { copies: std::mem::take(&mut it.copies), ..*it })
+                    let copies = std::mem::take(&mut it.copies);
+                    Presence::Present(Inventory { copies, ..it.clone() })
                 }
                 // Its worker has come back with another disk.
                 None if name.is_some_and(|name| in_use.contains(name)) => Presence::Gone,
@@ -309,13 +329,16 @@ impl Storage {
         entries: &[(i64, &Entry)],
         asked: &Asked,
         all: &Manifests,
+        set: &ReplicaSet,
     ) -> Result<()> {
         let answered = asked.inventories.keys().map(|disk| asked.members[disk].holder.clone());
         let is_news = |it: &Arc<Holder>| {
             let known = all.disks.get(&it.disk).map(|known| &known.holder);
             known.is_none_or(|known| known.name != it.name || known.address != it.address)
         };
-        let seen: Vec<_> = answered.filter(is_news).collect();
+        // The catalog keeps a replica's former name until the set has its new one.
+        let seen = answered.filter(|it| is_news(it) && asked.former_name(it, all, set).is_none());
+        let seen = Vec::from_iter(seen);
         let listed: BTreeSet<_> = entries.iter().flat_map(|(_, entry)| &entry.holders).collect();
         let is_spent = |disk: &&DiskId| {
             let since = asked.members.get(disk).map_or(Some(self.0.started), |it| it.missed_since);
@@ -325,7 +348,7 @@ impl Storage {
         let mut gone: Vec<_> = all.disks.keys().filter(is_spent).copied().collect();
         let awaited = super::zones::awaited(&asked.members, all);
         gone.retain(|disk| !awaited.contains(disk));
-        if !(seen.is_empty() && gone.is_empty() || self.0.witnesses.awaits_disks()) {
+        if !(seen.is_empty() && gone.is_empty()) && self.is_proven() {
             self.0.catalog.note_disks(&seen, &gone)?;
         }
         let relistings = plan.relistings.iter().map(|(position, holders)| {
@@ -388,10 +411,10 @@ impl Storage {
         routes.collect()
     }
 
-    async fn make_call(&self, call: Call, stamp: Option<Stamp>) {
+    async fn make_call(&self, call: Call, remember: &Option<FileRequest>) {
         let (removes, Call { holder, inventory, is_behind, delete, set_aside }) =
             (call.removes(), call);
-        let remember = stamp.filter(|_| is_behind).map(FileRequest::Remember);
+        let remember = remember.clone().filter(|_| is_behind);
         let remove = removes.then_some(FileRequest::Remove { inventory, delete, set_aside });
         for request in remember.into_iter().chain(remove) {
             let Some(answer) = self.ask_in_round(&holder, request).await else { return };
@@ -422,12 +445,21 @@ impl Storage {
     }
 }
 
+impl Asked {
+    /// See [`Member::former_name`].
+    fn former_name(&self, disk: &Holder, all: &Manifests, set: &ReplicaSet) -> Option<String> {
+        let former = &all.disks.get(&disk.disk)?.holder.name;
+        let is_taken = || self.members.values().any(|it| it.live && it.holder.name == *former);
+        (set.lets_stand_in(former, &disk.name) && !is_taken()).then(|| former.clone())
+    }
+}
+
 impl Errands {
     fn of_calls(asked: &Asked, epochs: &Epochs) -> Self {
         let stamp = epochs.stamp();
         let calls = asked.inventories.iter().map(|(&disk, inventory)| {
-            let (holder, is_behind) =
-                (asked.members[&disk].holder.clone(), inventory.stamp < stamp);
+            let (holder, known) = (asked.members[&disk].holder.clone(), &inventory.replica);
+            let is_behind = known.last_commit < stamp || known.was_put_back;
             let (delete, set_aside) = Default::default();
             (disk, Call { holder, inventory: inventory.serial, is_behind, delete, set_aside })
         });
@@ -454,7 +486,7 @@ impl Call {
 }
 
 /// The worker did not answer, or has another disk now.
-fn says_nothing_of_the_disk(error: &Error) -> bool {
+pub(super) fn says_nothing_of_the_disk(error: &Error) -> bool {
     [SqlState::CONNECTION_FAILURE, SqlState::UNDEFINED_FILE].contains(&error.state)
 }
 

@@ -375,7 +375,8 @@ fn too_few_zones(table: &str, holder: &Holder) -> Error {
     let message = format!("the copies of \"{table}\" need two zones, and only \"{zone}\" answers");
     Error::new(SqlState::INSUFFICIENT_RESOURCES, message).with_hint(
         "Nothing has changed. Start a worker in another zone. If the others are lost for good, \
-         retire each of their workers with ALTER WORKER 'name' RETIRE.",
+         run ALTER SYSTEM ACCEPT CATALOG, and retire each of their workers with \
+         ALTER WORKER 'name' RETIRE.",
     )
 }
 

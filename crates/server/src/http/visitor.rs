@@ -73,7 +73,7 @@ pub async fn log_out(
     // It is a commit. An old catalog that had one of its own could no longer be recovered.
     site.engine.storage.await_catalog().await?;
     site.engine.logins.log_out(peer, token(&headers).unwrap_or_default()).await?;
-    site.engine.storage.witness_changes().await?;
+    site.engine.storage.confirm_changes().await?;
     Ok(cookie("", "; Max-Age=0"))
 }
 

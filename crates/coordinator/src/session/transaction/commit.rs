@@ -151,6 +151,10 @@ impl Session {
         let Some(transaction) = &mut self.transaction else { return Ok(()) };
         transaction.snapshot = None;
         let (catalog, writes) = (transaction.tables.catalog().clone(), transaction.writes.clone());
+        // Locking a user out must not wait for workers. It takes effect now, and is confirmed later.
+        if !catalog.only_withdraws_access() {
+            self.interrupt.guard(self.engine.storage.await_commit_quorum()).await?;
+        }
         let committing = || self.engine.storage.committing(catalog.clone(), writes.clone());
         if transaction.kind == Kind::Statement {
             return committing().commit(term).await;

@@ -1,0 +1,71 @@
+//! The recorded set of workers that keep a replica of the catalog.
+
+use std::sync::Arc;
+
+use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_replication::{Replica, ReplicaSet};
+
+use crate::{Cached, Catalog, Transaction, values};
+
+pub(crate) const TABLE: &str = "catalog_replicas";
+const VERSION: &str = "catalog replicas";
+
+#[derive(Debug, derive_more::Deref)]
+pub struct RecordedSet {
+    #[deref]
+    set: ReplicaSet,
+    version: u64,
+}
+
+pub(crate) const fn cache() -> Cached<RecordedSet> {
+    Cached::new(VERSION, load)
+}
+
+impl Catalog {
+    /// As of the last [`Self::refresh`], or later.
+    pub fn replica_set(&self) -> Result<Arc<RecordedSet>> {
+        self.0.replica_set.get(self.database())
+    }
+
+    /// Commits `next`. Says whether it has: it does not if the set is no longer the `expected` one.
+    pub fn change_replica_set(&self, expected: &RecordedSet, next: &ReplicaSet) -> Result<bool> {
+        let overtaken = Error::new(SqlState::SERIALIZATION_FAILURE, "the replicas have changed");
+        let outcome = self.write_stamped(|db| match db.counter(VERSION)? == expected.version {
+            true => save(db, next),
+            false => Err(overtaken.clone()),
+        });
+        match outcome {
+            Err(error) if error == overtaken => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+}
+
+pub(crate) fn load(db: &Transaction) -> Result<RecordedSet> {
+    let mut set = ReplicaSet::default();
+    for row in db.rows("SELECT worker, zone, is_previous FROM catalog_replicas", &[])? {
+        let list = if row.get(2)? { &mut set.previous } else { &mut set.members };
+        list.push(Replica { worker: row.get(0)?, zone: row.get(1)? });
+    }
+    // The database may collate names differently.
+    set.members.sort();
+    set.previous.sort();
+    Ok(RecordedSet { set, version: db.counter(VERSION)? })
+}
+
+pub(crate) fn save(db: &Transaction, set: &ReplicaSet) -> Result<()> {
+    db.execute("DELETE FROM catalog_replicas", &[])?;
+    for (list, is_previous) in [(&set.members, false), (&set.previous, true)] {
+        let rows = list.iter().map(|it| values![it.worker, is_previous, it.zone]);
+        db.execute_each("INSERT INTO catalog_replicas VALUES ($1, $2, $3)", rows)?;
+    }
+    db.advance(VERSION, 1).map(drop)
+}
+
+/// For a recovery that has replaced the rows. A replica that an earlier version made has none.
+pub(crate) fn note_recovery(db: &Transaction, had_rows: bool) -> Result<()> {
+    if !had_rows {
+        db.script(include_str!("migrations/first-catalog-replicas.sql"))?;
+    }
+    db.advance(VERSION, 1).map(drop)
+}

@@ -1,0 +1,293 @@
+//! Sends the catalog's commits to its replicas, and confirms each once a commit quorum has it.
+//!
+//! A commit calls only the replicas. The other disks learn its id in the next round.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use itertools::Itertools;
+use pivotwell_catalog::{ArchiveRecord, RecordedSet, unproven};
+use pivotwell_protocol::{
+    ArchivePiece, Error, FileReply, FileRequest, Holder, RecordEnd, ReplicaStatus, Result,
+    SqlState, Stamp,
+};
+use pivotwell_replication::{ReplicaSet, has_leapt};
+
+use super::disk_registry::{DiskRegistry, Member};
+use super::rounds::says_nothing_of_the_disk;
+use super::{FOR_A_QUORUM, Storage};
+use crate::clock;
+
+const PIECE_BYTES: usize = 1 << 20;
+/// A disk may turn out to have less than it last said, and then needs another record.
+const TRIES: usize = 3;
+const BETWEEN_TRIES: Duration = Duration::from_millis(100);
+/// A commit that has waited this long looks again at who the replicas are.
+const FOR_ONE_TRY: Duration = Duration::from_secs(2);
+
+impl DiskRegistry {
+    /// The disk that the worker has now, or else one that has moved to another name, or else its last.
+    pub fn disk_of(&self, worker: &str) -> Option<&Member> {
+        let has_moved = |it: &Member| it.former_name.as_deref() == Some(worker);
+        let disks = self.members.values().filter(|it| it.holder.name == worker || has_moved(it));
+        disks.max_by_key(|it| (it.live, !has_moved(it), it.recency()))
+    }
+
+    /// Whether enough replicas serve for a commit to be confirmed. Once the first workers have
+    /// joined, they must be made replicas before that.
+    pub fn serves_a_quorum(&self, set: &ReplicaSet) -> bool {
+        match set.members.is_empty() {
+            true => !self.members.values().any(|it| it.serves() || it.is_coming()),
+            false => set.is_quorum(|worker| self.disk_of(worker).is_some_and(Member::serves)),
+        }
+    }
+}
+
+impl Storage {
+    pub(super) async fn replica_set(&self) -> Result<Arc<RecordedSet>> {
+        self.blocking(|storage| storage.0.catalog.replica_set()).await
+    }
+
+    /// For a change that has yet to commit, so that a refusal leaves nothing in doubt.
+    pub async fn await_commit_quorum(&self) -> Result<()> {
+        if clock::timeout(FOR_A_QUORUM, self.until_a_quorum_serves()).await.transpose()?.is_some() {
+            return Ok(());
+        }
+        let message = "too few catalog replicas are reachable to confirm a change";
+        let error = Error::new(SqlState::INSUFFICIENT_RESOURCES, message);
+        Err(self.explain_missing_quorum(error, "Nothing has changed.").await)
+    }
+
+    pub(super) async fn until_a_quorum_serves(&self) -> Result<()> {
+        loop {
+            let set = self.replica_set().await?;
+            if self.0.disk_registry.borrow().serves_a_quorum(&set) {
+                return Ok(());
+            }
+            tokio::time::sleep(BETWEEN_TRIES / 4).await;
+        }
+    }
+
+    /// Returns once no catalog can be proven current that lacks what this coordinator has changed.
+    pub async fn confirm_changes(&self) -> Result<()> {
+        let confirmed = *self.0.confirmed.lock();
+        let last = self.0.catalog.last_stamp();
+        let Some(commit) = last.filter(|it| it.revision > confirmed) else { return Ok(()) };
+        let mut cause = None;
+        let confirming = async {
+            loop {
+                match self.try_to_confirm(commit).await {
+                    Ok(Some(set)) => return set,
+                    outcome => cause = outcome.err().filter(|it| *it != unproven()),
+                }
+                tokio::time::sleep(BETWEEN_TRIES).await;
+            }
+        };
+        let in_doubt = |message| Error::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message);
+        let Some(set) = clock::timeout(FOR_A_QUORUM, confirming).await else {
+            let error = in_doubt("the change is in the catalog, but on too few of its replicas");
+            let stands = "It stands unless the catalog is lost";
+            return Err(match cause {
+                Some(cause) => error.with_detail(format!("{stands}: {cause}.")),
+                None => self.explain_missing_quorum(error, &format!("{stands}.")).await,
+            });
+        };
+        let recording =
+            self.blocking(move |it| it.0.local_record.advance(commit).map_err(Error::internal));
+        if let (Err(cause), true) = (recording.await, set.members.is_empty()) {
+            let message = "the change is in the catalog, but no disk could take note of it";
+            return Err(in_doubt(message).with_detail(cause.message));
+        }
+        let mut confirmed = self.0.confirmed.lock();
+        *confirmed = commit.revision.max(*confirmed);
+        Ok(())
+    }
+
+    /// Returns the set of which a quorum has the commit, if one has.
+    async fn try_to_confirm(&self, commit: Stamp) -> Result<Option<Arc<RecordedSet>>> {
+        let set = self.replica_set().await?;
+        if clock::timeout(FOR_ONE_TRY, self.replicate(commit, &set)).await != Some(true) {
+            return self.blocking(|it| it.0.catalog.refresh().map(|()| None)).await;
+        }
+        // Look at the database after the replicas have answered. If it lost the commit before that,
+        // another coordinator may have had it proven current while the records were on their way.
+        // The set may have changed before the commit too.
+        let looking =
+            self.blocking(|it| it.0.catalog.refresh().and_then(|()| it.0.catalog.replica_set()));
+        let set = looking.await?;
+        // After an acceptance, a later commit on a replica does not imply this one.
+        let may_be_given_up = has_leapt(commit.revision, self.0.catalog.revision());
+        Ok((self.is_on_a_quorum(commit, &set) && !may_be_given_up).then_some(set))
+    }
+
+    async fn explain_missing_quorum(&self, error: Error, outcome: &str) -> Error {
+        let Ok(set) = self.replica_set().await else { return error.with_detail(outcome) };
+        let all = set.workers().sorted().dedup().collect_vec();
+        let disk_registry = self.0.disk_registry.borrow();
+        let away = all
+            .iter()
+            .filter(|worker| !disk_registry.disk_of(worker).is_some_and(Member::can_replicate));
+        error
+            .with_detail(format!(
+                "{outcome} A change needs most of {}, in two zones if they have two. Away or \
+                 failing: {}.",
+                all.join(", "),
+                away.format(", ")
+            ))
+            .with_hint(
+                "Start those workers. If they are gone for good, run ALTER SYSTEM ACCEPT CATALOG.",
+            )
+    }
+
+    pub(super) fn is_on_a_quorum(&self, commit: Stamp, set: &ReplicaSet) -> bool {
+        let disk_registry = self.0.disk_registry.borrow();
+        set.is_quorum(|worker| disk_registry.disk_of(worker).is_some_and(|it| it.has(commit)))
+    }
+
+    /// Sends the commit to the replicas that serve. Returns true as soon as a quorum has it, and
+    /// false once none is left to wait for.
+    pub(super) async fn replicate(&self, commit: Stamp, set: &ReplicaSet) -> bool {
+        let mut sending = self.send_to(set.workers(), commit);
+        while !self.is_on_a_quorum(commit, set) {
+            if sending.next().await.is_none() {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// The sendings go on to their ends, whether or not anyone waits.
+    pub(super) fn send_to<'a>(
+        &self,
+        workers: impl Iterator<Item = &'a str>,
+        commit: Stamp,
+    ) -> FuturesUnordered<futures::future::BoxFuture<'static, ()>> {
+        let disk_registry = self.0.disk_registry.borrow();
+        let members = workers.unique().filter_map(|worker| disk_registry.disk_of(worker));
+        let lacking = members.filter(|it| it.serves() && !it.replica.has(commit));
+        lacking
+            .map(|it| tokio::spawn(self.clone().bring_up_to(it.clone(), commit)).map(drop).boxed())
+            .collect()
+    }
+
+    async fn bring_up_to(self, member: Member, commit: Stamp) {
+        let (holder, mut disk_registry) = (&member.holder, self.0.disk_registry.subscribe());
+        let sending = async {
+            let _in_turn = (member.sending.lock().await, self.0.senders.acquire().await);
+            for is_first in (0..TRIES).map(|tried| tried == 0) {
+                let status = self.status_of(holder);
+                if status.has(commit) {
+                    break;
+                }
+                let known = status.clone();
+                let record = self.blocking(move |it| it.record_for(&known, commit, is_first));
+                self.send_record(holder, &status, &*record.await?).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        let is_gone = |it: &DiskRegistry| {
+            !it.members.get(&holder.disk).is_some_and(|now| now.serves() && now.run == member.run)
+        };
+        tokio::select! {
+            sent = sending => if let Some(error) = sent.err().filter(|it| *it != unproven()) {
+                tracing::warn!(worker = holder.name, %error, "a commit was not replicated");
+            },
+            _ = disk_registry.wait_for(is_gone) => {}
+        }
+    }
+
+    fn status_of(&self, holder: &Holder) -> ReplicaStatus {
+        let disk_registry = self.0.disk_registry.borrow();
+        disk_registry.members.get(&holder.disk).map(|it| it.replica.clone()).unwrap_or_default()
+    }
+
+    /// Most replicas need the same record. A snapshot is large, so it is neither waited for nor kept.
+    ///
+    /// Only a proven catalog makes one, since the disk that takes it vouches for that catalog. For the
+    /// same reason a disk that has been emptied or put back gets one that is made after it has joined.
+    fn record_for(
+        &self,
+        disk: &ReplicaStatus,
+        commit: Stamp,
+        may_reuse: bool,
+    ) -> Result<Arc<ArchiveRecord>> {
+        let catalog = &self.0.catalog;
+        let make = || catalog.while_proven(|| catalog.archive_record(disk.head)).map(Arc::new);
+        let Some(head) = disk.head.filter(|_| may_reuse && !disk.was_put_back) else {
+            return make();
+        };
+        let mut last = self.0.last_record.lock();
+        let fits = |it: &&Arc<ArchiveRecord>| {
+            it.span.mark.lineage == head.lineage
+                && it.span.since <= head.stamp.revision
+                && it.span.mark.stamp.revision >= commit.revision
+        };
+        let record = last.as_ref().filter(fits).cloned().map_or_else(make, Ok)?;
+        *last = Some(record.clone()).filter(|it| it.span.since > 0);
+        Ok(record)
+    }
+
+    /// Replaces the records of a replica that has many by one snapshot.
+    pub(super) async fn shorten_replica(&self, member: &Member) -> Result<()> {
+        let snapshot =
+            self.blocking(|it| it.0.catalog.while_proven(|| it.0.catalog.archive_record(None)));
+        self.send_record(&member.holder, &member.replica, &snapshot.await?).await
+    }
+
+    /// `before` is what the disk last said, all of which the catalog has.
+    async fn send_record(
+        &self,
+        holder: &Holder,
+        before: &ReplicaStatus,
+        record: &ArchiveRecord,
+    ) -> Result<()> {
+        let end = RecordEnd {
+            span: record.span,
+            known: record.commits.iter().copied().chain(before.commits()).collect(),
+            replica_set: self.replica_set().await?.workers().unique().map_into().collect(),
+        };
+        let sent = self.send_pieces(holder, &record.bytes, &end).await;
+        if sent.as_ref().is_err_and(|error| !says_nothing_of_the_disk(error)) {
+            self.update_member(holder, |it| it.replica_failed_at = Some(Instant::now()));
+        }
+        let status = sent?;
+        // Another coordinator may have sent it a later commit, or one of a history that is lost.
+        if !status.commits().all(|commit| commit.is_implied_by(&end.known)) {
+            let epochs = self.blocking(|it| it.0.catalog.epochs()).await?;
+            if let Some(ahead) = epochs.first_unknown(&status) {
+                self.note_ahead(holder.disk, Some(ahead));
+                return Err(unproven());
+            }
+        }
+        self.update_member(holder, |it| (it.replica, it.replica_failed_at) = (status, None));
+        Ok(())
+    }
+
+    async fn send_pieces(
+        &self,
+        holder: &Holder,
+        record: &[u8],
+        end: &RecordEnd,
+    ) -> Result<ReplicaStatus> {
+        let (upload, mut offset, mut status) = (rand::random(), 0, ReplicaStatus::default());
+        for bytes in record.chunks(PIECE_BYTES) {
+            let end = (offset + bytes.len() == record.len()).then(|| end.clone());
+            let piece = ArchivePiece { upload, offset: offset as u64, bytes: bytes.into(), end };
+            match self.0.workers.ask(holder, FileRequest::ExtendArchive(piece)).await? {
+                FileReply::Replica(now) => (status, offset) = (now, offset + bytes.len()),
+                _ => return Err(Error::internal("a disk did not describe its replica")),
+            }
+        }
+        Ok(status)
+    }
+
+    /// For what nobody waits for.
+    pub(super) fn update_member(&self, holder: &Holder, update: impl FnOnce(&mut Member)) {
+        self.0.disk_registry.send_if_modified(|disk_registry| {
+            disk_registry.members.entry(holder.disk).and_modify(update);
+            false
+        });
+    }
+}

@@ -1,0 +1,165 @@
+//! Keeps the catalog's replicas filled, and their set on the workers that serve.
+//!
+//! Any coordinator reviews the set when a worker joins it or drains. Otherwise only the one that has the lease
+//! does, so that two which reach different workers do not undo each other's changes.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use itertools::Itertools;
+use pivotwell_protocol::{Result, Stamp};
+use pivotwell_replication::{Availability, Candidate, Replica, ReplicaSet};
+
+use super::Storage;
+use super::disk_registry::Member;
+use crate::clock;
+
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+/// A replica that has gone is replaced after this long, since another failure could end the quorum.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(2);
+/// A disk that has failed to write its replica is no candidate for this long.
+const EXCLUDED: Duration = Duration::from_secs(10);
+const FOR_A_SLOW_REPLICA: Duration = Duration::from_secs(3);
+/// A change takes two, and a few may lose against another coordinator's.
+const MOST_STEPS: usize = 8;
+
+impl Storage {
+    pub(super) async fn keep_replicas(self) {
+        let interval = (self.longest_absence() / 2).clamp(REVIEW_INTERVAL / 10, REVIEW_INTERVAL);
+        loop {
+            let members = self.0.disk_registry.borrow().members.clone().into_values();
+            let joined = members.filter(|it| it.reconciled && !it.is_reviewed).collect_vec();
+            if let Err(error) = self.review_replicas(!joined.is_empty() || self.is_keeper()).await {
+                tracing::debug!(%error, "the replicas of the catalog could not be looked after");
+            }
+            for member in joined {
+                let is_same = |it: &Member| (it.run, it.draining) == (member.run, member.draining);
+                self.update_member(&member.holder, |it| it.is_reviewed |= is_same(it));
+            }
+            if let Ok(set) = self.replica_set().await {
+                self.hold_replicas(&set);
+            }
+            let _ = tokio::time::timeout(interval, self.0.review_wanted.notified()).await;
+        }
+    }
+
+    /// Keeps a replica that drains from leaving before it has had the chance to hand over.
+    fn hold_replicas(&self, set: &ReplicaSet) {
+        let held = {
+            let disk_registry = self.0.disk_registry.borrow();
+            let may_leave = |it: &Member| it.draining && it.is_reviewed;
+            let held = set.workers().filter(|it| !disk_registry.disk_of(it).is_some_and(may_leave));
+            held.map(str::to_owned).collect()
+        };
+        self.0.driver.keep_catalog_replicas(held);
+    }
+
+    /// Shorter than the wait for a repair, so that a cluster whose files are whole again has its set too.
+    fn longest_absence(&self) -> Duration {
+        LONGEST_ABSENCE.min(self.0.repair_after / 2)
+    }
+
+    async fn review_replicas(&self, may_change: bool) -> Result<()> {
+        for _ in 0..MOST_STEPS {
+            if !self.is_proven() {
+                return Ok(());
+            }
+            let reading = self.blocking(|storage| {
+                let catalog = &storage.0.catalog;
+                catalog.while_proven(|| {
+                    catalog.refresh()?;
+                    Ok((catalog.replica_set()?, catalog.epochs()?.stamp()))
+                })
+            });
+            let (set, last) = reading.await?;
+            let wanted = may_change.then(|| set.wanted(&self.candidates(&set, last)));
+            let wanted = wanted.unwrap_or_default();
+            if let Some(last) = last {
+                let newcomers = wanted.iter().map(|it| &*it.worker).filter(|it| !set.contains(it));
+                let filling = self.send_to(newcomers, last).count();
+                let both = futures::future::join(self.replicate(last, &set), filling);
+                clock::timeout(FOR_A_SLOW_REPLICA, both).await;
+                if may_change && wanted != set.members {
+                    // The new quorum may need members that the old one has not waited for.
+                    let mut rest = self.send_to(set.workers(), last);
+                    let has_next = || set.next(&self.candidates(&set, Some(last))).is_some();
+                    let waiting = async { while !has_next() && rest.next().await.is_some() {} };
+                    clock::timeout(FOR_A_SLOW_REPLICA, waiting).await;
+                }
+            }
+            let Some(next) = set.next(&self.candidates(&set, last)).filter(|_| may_change) else {
+                if last.is_none_or(|last| self.is_on_a_quorum(last, &set)) {
+                    self.blocking(move |it| it.record_locally(last)).await?;
+                }
+                return self.shorten_replicas(&set).await;
+            };
+            let workers = next.members.iter().map(|it| &it.worker).join(", ");
+            let is_final = next.previous.is_empty();
+            if self.blocking(move |it| it.0.catalog.change_replica_set(&set, &next)).await?
+                && is_final
+            {
+                tracing::info!(workers, "the catalog has new replicas");
+                self.0.round_wanted.notify_one();
+            }
+        }
+        Ok(())
+    }
+
+    /// All workers that have joined, and the members of `set` that are overdue without having done so.
+    fn candidates(&self, set: &ReplicaSet, last: Option<Stamp>) -> Vec<Candidate> {
+        let (is_keeper, leaving) = (self.is_keeper(), self.0.driver.leaving_workers());
+        let disk_registry = self.0.disk_registry.borrow();
+        let availability = |it: &Member| {
+            let is_overdue = match it.serves() {
+                true => it.replica_failed_at.is_some_and(|at| at.elapsed() < EXCLUDED),
+                false => it.missed_since.is_some_and(|at| at.elapsed() > self.longest_absence()),
+            };
+            match (it.retiring, is_overdue) {
+                (true, _) => Availability::Retiring,
+                _ if leaving.contains(&it.holder.name) => Availability::Draining,
+                (_, true) if is_keeper => Availability::Overdue,
+                (_, false) if it.serves() && !it.draining => Availability::Serving,
+                _ => Availability::Away,
+            }
+        };
+        let mut joined = disk_registry.members.values().collect_vec();
+        joined.sort_by_key(|it| (&it.holder.name, std::cmp::Reverse(it.recency())));
+        joined.dedup_by_key(|it| &it.holder.name);
+        let is_up_to_date = |it: &Member| it.serves() && last.is_none_or(|last| it.has(last));
+        let renamed = joined.iter().filter(|it| it.live).filter_map(|it| {
+            let replica = Replica { worker: it.former_name.clone()?, zone: None };
+            Some(Candidate {
+                replica,
+                availability: Availability::Retiring,
+                is_up_to_date: is_up_to_date(it),
+            })
+        });
+        let joined = joined.iter().map(|it| Candidate {
+            replica: Replica::from(&*it.holder),
+            availability: availability(it),
+            is_up_to_date: is_up_to_date(it),
+        });
+        let has_waited = is_keeper && self.0.started.elapsed() > self.0.repair_after;
+        let unseen = set
+            .members
+            .iter()
+            .chain(&set.previous)
+            .filter(|it| has_waited && disk_registry.disk_of(&it.worker).is_none());
+        let unseen = unseen.map(|it| Candidate {
+            replica: it.clone(),
+            availability: Availability::Overdue,
+            is_up_to_date: false,
+        });
+        renamed.chain(joined).chain(unseen).collect()
+    }
+
+    async fn shorten_replicas(&self, set: &ReplicaSet) -> Result<()> {
+        for worker in set.workers().filter(|_| self.is_keeper()) {
+            let member = self.0.disk_registry.borrow().disk_of(worker).cloned();
+            if let Some(member) = member.filter(|it| it.serves() && it.replica.is_long) {
+                self.shorten_replica(&member).await?;
+            }
+        }
+        Ok(())
+    }
+}

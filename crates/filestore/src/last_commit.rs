@@ -1,0 +1,117 @@
+//! The last commit of the catalog that a disk has been told of, and who kept the replicas by then.
+//!
+//! A catalog that lacks this commit is stale, and has nothing deleted here. The names only say where
+//! to look for what it lacks.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use pivotwell_formats::storage::dated;
+use pivotwell_protocol::{EpochId, ReplicaStatus, Stamp};
+
+use crate::folder::absent_is_fine;
+
+/// The revision, the epoch and the time of writing, in hexadecimal.
+const COMMIT_ID: &str = "stamp";
+/// One worker's name on each line.
+const REPLICA_SET: &str = ".pivotwell-replica-set";
+
+pub struct LastCommit {
+    folder: PathBuf,
+    id: Option<Stamp>,
+    replica_set: Vec<String>,
+    was_put_back: bool,
+}
+
+impl LastCommit {
+    pub fn read(folder: &Path) -> io::Result<Self> {
+        let text = |name| {
+            let bytes = absent_is_fine(fs::read(folder.join(name)));
+            bytes.map(|it| String::from_utf8_lossy(&it).into_owned())
+        };
+        let line = text(COMMIT_ID)?;
+        let numbers = line.split_whitespace().map(|word| u64::from_str_radix(word, 16));
+        let numbers = numbers.collect::<Result<Vec<_>, _>>().unwrap_or_default();
+        let id = numbers
+            .first_chunk()
+            .map(|&[revision, epoch]| Stamp { revision, epoch: EpochId(epoch) });
+        // Earlier versions wrote no time.
+        let was_put_back = match numbers.get(2).copied().map(Duration::from_micros) {
+            Some(written) => !dated::is_untouched(&folder.join(COMMIT_ID).metadata()?, written),
+            None => false,
+        };
+        let replica_set = text(REPLICA_SET)?.lines().map(str::to_owned).collect();
+        Ok(Self { folder: folder.to_owned(), id, replica_set, was_put_back })
+    }
+
+    pub fn id(&self) -> Option<Stamp> {
+        self.id
+    }
+
+    /// Adds what it knows to the status of the disk's replica.
+    pub fn describe(&self, replica: ReplicaStatus) -> ReplicaStatus {
+        ReplicaStatus {
+            last_commit: replica.head.map(|head| head.stamp).max(self.id),
+            replica_set: self.replica_set.clone(),
+            was_put_back: self.was_put_back,
+            ..replica
+        }
+    }
+
+    /// Keeps the later of the two commits. Returns the file, for a caller who needs it synced.
+    pub fn advance(&mut self, id: Stamp, replica_set: &[String]) -> io::Result<File> {
+        if self.id.is_none_or(|own| own.revision <= id.revision) {
+            if self.replica_set != replica_set {
+                fs::write(self.folder.join(REPLICA_SET), replica_set.join("\n"))?;
+                self.replica_set = replica_set.to_vec();
+            }
+            (self.id, self.was_put_back) = (Some(id), false);
+        }
+        self.write()
+    }
+
+    pub fn write(&self) -> io::Result<File> {
+        let path = self.folder.join(COMMIT_ID);
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        let line = |now: Duration| {
+            // A file that has been put back must still look so after the next start.
+            let written = if self.was_put_back { 0 } else { now.as_micros() };
+            let line = |id: Stamp| format!("{:016x} {} {written:016x}\n", id.revision, id.epoch);
+            self.id.map(line).unwrap_or_default()
+        };
+        dated::write(&file, line).map(|()| file)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_put_back_shows_so_until_the_disk_is_told_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let read = || LastCommit::read(dir.path()).unwrap();
+        let (id, set) = (Stamp { revision: 7, epoch: EpochId(u64::MAX) }, ["a".into(), "b".into()]);
+        read().advance(id, &set).unwrap();
+        assert_eq!((read().id, read().replica_set), (Some(id), set.to_vec()));
+
+        let path = dir.path().join(COMMIT_ID);
+        std::thread::sleep(Duration::from_millis(50));
+        fs::write(&path, fs::read(&path).unwrap()).unwrap();
+        read().write().unwrap();
+        assert!(read().was_put_back);
+        read().advance(id, &set).unwrap();
+        assert!(!read().was_put_back);
+    }
+
+    #[test]
+    fn the_file_of_an_earlier_version_is_read() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join(COMMIT_ID), "000000000000001f 00000000000000ff\n").unwrap();
+        let last = LastCommit::read(dir.path()).unwrap();
+        assert_eq!(last.id, Some(Stamp { revision: 31, epoch: EpochId(255) }));
+        assert!(!last.was_put_back);
+    }
+}

@@ -1,0 +1,297 @@
+//! Which workers keep a replica of the catalog, which of them make a commit quorum, and how the set
+//! changes.
+//!
+//! The catalog records the set, so a quorum does not shrink when workers fail. A commit is confirmed
+//! once most replicas have it, in two zones if the set has two.
+//!
+//! The set changes in two commits. The first records the new members beside the previous ones, and
+//! every commit then needs a quorum of each. The second drops the previous ones, once a quorum of
+//! each has the first. So whichever set an old catalog records, a quorum of that set knows that it
+//! is old.
+
+use std::collections::BTreeSet;
+
+use pivotwell_protocol::Holder;
+
+/// The most members that a set is given.
+pub const MOST_REPLICAS: usize = 5;
+/// A member that is away is not dropped from a set of this size, unless another takes its place. A
+/// set of two needs both, so it would tolerate no more failures, and could not use the one that returns.
+const FEWEST_BY_ABSENCE: usize = 3;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Replica {
+    /// A worker that comes back with an empty disk is the same member, and is filled again.
+    pub worker: String,
+    /// A worker without a zone is in one of its own.
+    pub zone: Option<String>,
+}
+
+/// Both lists are sorted. A cluster that has never had a worker has no members.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ReplicaSet {
+    pub members: Vec<Replica>,
+    /// Empty unless the set is changing.
+    pub previous: Vec<Replica>,
+}
+
+/// A worker, as the coordinator that may change the set sees it.
+#[derive(Clone, Debug)]
+pub struct Candidate {
+    pub replica: Replica,
+    pub availability: Availability,
+    /// Its replica has the catalog's last commit, as read after the set.
+    pub is_up_to_date: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Availability {
+    Serving,
+    /// It stays a member, and does not become one. So does a worker that is no candidate at all.
+    Away,
+    /// It has been away for so long that it should be replaced.
+    Overdue,
+    /// It has been told to stop. It leaves the set, unless that would leave the set in one zone.
+    Draining,
+    Retiring,
+}
+
+impl ReplicaSet {
+    /// All that a commit is sent to. One that is in both lists comes twice.
+    pub fn workers(&self) -> impl Iterator<Item = &str> + Clone {
+        self.members.iter().chain(&self.previous).map(|replica| &*replica.worker)
+    }
+
+    pub fn contains(&self, worker: &str) -> bool {
+        self.workers().any(|member| member == worker)
+    }
+
+    /// Whether a disk whose worker has been renamed may stand for its `former` name, until the set has
+    /// followed. It must not count twice toward one quorum.
+    pub fn lets_stand_in(&self, former: &str, now: &str) -> bool {
+        let has = |list: &[Replica], worker| list.iter().any(|it| it.worker == worker);
+        self.contains(former) && !self.lists().any(|list| has(list, former) && has(list, now))
+    }
+
+    /// Whether a commit is confirmed once these workers have it.
+    pub fn is_quorum(&self, has_it: impl Fn(&str) -> bool) -> bool {
+        self.lists().all(|list| is_quorum_of(list, &has_it))
+    }
+
+    /// Whether a commit that a catalog with this set lacks could be on these workers alone, and yet
+    /// have been confirmed.
+    pub fn could_hide_a_commit(&self, is_unknown: impl Fn(&str) -> bool) -> bool {
+        self.members.is_empty() || self.lists().any(|list| is_quorum_of(list, &is_unknown))
+    }
+
+    fn lists(&self) -> impl Iterator<Item = &[Replica]> {
+        [&self.members[..], &self.previous].into_iter().filter(|list| !list.is_empty())
+    }
+
+    /// The last members that have been confirmed.
+    fn settled(&self) -> &[Replica] {
+        if self.previous.is_empty() { &self.members } else { &self.previous }
+    }
+
+    /// The members that it should have. Fill them before asking for the [next](Self::next) set.
+    pub fn wanted(&self, candidates: &[Candidate]) -> Vec<Replica> {
+        let (mut preferred, mut overdue, mut draining) = (Vec::new(), Vec::new(), Vec::new());
+        for member in self.settled() {
+            let candidate = candidates.iter().find(|it| it.replica.worker == member.worker);
+            let member = candidate.map_or(member, |it| &it.replica);
+            match candidate.map_or(Availability::Away, |it| it.availability) {
+                Availability::Serving | Availability::Away => preferred.push(member),
+                Availability::Overdue => overdue.push(member),
+                Availability::Draining => draining.push(member),
+                Availability::Retiring => {}
+            }
+        }
+        let serving = candidates.iter().filter(|it| it.availability == Availability::Serving);
+        let is_new = |it: &&Replica| self.settled().iter().all(|old| old.worker != it.worker);
+        preferred.extend(serving.map(|it| &it.replica).filter(is_new));
+        let mut wanted = spread(preferred);
+        let short = FEWEST_BY_ABSENCE.saturating_sub(wanted.len());
+        wanted.extend(overdue.into_iter().take(short).cloned());
+        if let Some(zone) = wanted.first().map(|it| it.zone.clone()).filter(Option::is_some)
+            && count_zones(&wanted) == 1
+            && let Some(apart) = draining.into_iter().find(|it| it.zone != zone)
+        {
+            wanted.truncate(MOST_REPLICAS - 1);
+            wanted.push(apart.clone());
+        }
+        wanted.sort();
+        wanted
+    }
+
+    /// What to record in its place, if the catalog still has this set by then.
+    pub fn next(&self, candidates: &[Candidate]) -> Option<Self> {
+        let is_up_to_date = |worker: &str| {
+            candidates.iter().any(|it| it.replica.worker == worker && it.is_up_to_date)
+        };
+        if !self.previous.is_empty() && self.is_quorum(is_up_to_date) {
+            return Some(Self { members: self.members.clone(), previous: Vec::new() });
+        }
+        // A new member with an empty disk could not vouch for the catalog after a restart.
+        let is_ready = |it: &&Candidate| {
+            it.is_up_to_date || self.settled().iter().any(|old| old.worker == it.replica.worker)
+        };
+        let members = self.wanted(&Vec::from_iter(candidates.iter().filter(is_ready).cloned()));
+        let next = Self { members, previous: self.settled().to_vec() };
+        (!next.members.is_empty() && next.members != self.members && next.is_quorum(is_up_to_date))
+            .then_some(next)
+    }
+
+    /// The set to go on with, if an administrator says that this worker is gone for good.
+    pub fn without(&self, worker: &str) -> Option<Self> {
+        let mut rest = self.clone();
+        rest.members.retain(|it| it.worker != worker);
+        rest.previous.retain(|it| it.worker != worker);
+        (rest.lists().count() == self.lists().count() && rest != *self).then_some(rest)
+    }
+
+    /// The set to go on with, if an administrator says that only the `present` workers are left.
+    /// `None` if they are a quorum of this one, or there are none.
+    pub fn forced(&self, present: &[Replica]) -> Option<Self> {
+        let is_present = |worker: &str| present.iter().any(|it| it.worker == worker);
+        let mut preferred = Vec::from_iter(present);
+        preferred.sort_by_key(|it| (!self.contains(&it.worker), &it.worker));
+        preferred.dedup_by_key(|it| &it.worker);
+        let mut members = spread(preferred);
+        members.sort();
+        let is_enough = !self.members.is_empty() && self.is_quorum(is_present);
+        (!members.is_empty() && !is_enough).then_some(Self { members, previous: Vec::new() })
+    }
+}
+
+impl From<&Holder> for Replica {
+    fn from(holder: &Holder) -> Self {
+        Self { worker: holder.name.clone(), zone: holder.zone.clone() }
+    }
+}
+
+impl Replica {
+    fn failure_domain(&self) -> Result<&str, &str> {
+        self.zone.as_deref().ok_or(&self.worker)
+    }
+}
+
+fn is_quorum_of(list: &[Replica], has_it: impl Fn(&str) -> bool) -> bool {
+    let holders = Vec::from_iter(list.iter().filter(|it| has_it(&it.worker)));
+    2 * holders.len() > list.len() && count_zones(holders) >= count_zones(list).min(2)
+}
+
+fn count_zones<'a>(replicas: impl IntoIterator<Item = &'a Replica>) -> usize {
+    BTreeSet::from_iter(replicas.into_iter().map(Replica::failure_domain)).len()
+}
+
+/// Takes each next member from the zone that has fewest so far, and the first of equals.
+fn spread(mut preferred: Vec<&Replica>) -> Vec<Replica> {
+    let mut taken = Vec::<Replica>::new();
+    while taken.len() < MOST_REPLICAS {
+        let in_its_zone = |at: &usize| {
+            taken.iter().filter(|it| it.failure_domain() == preferred[*at].failure_domain()).count()
+        };
+        let Some(next) = (0..preferred.len()).min_by_key(in_its_zone) else { break };
+        taken.push(preferred.remove(next).clone());
+    }
+    taken
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Availability::*;
+    use super::*;
+
+    /// A worker's zone is its name's first letter, unless that is `w`.
+    fn replicas(names: &str) -> Vec<Replica> {
+        let replica = |name: &str| Replica {
+            worker: name.into(),
+            zone: Some(name[..1].to_owned()).filter(|zone| zone != "w"),
+        };
+        names.split_whitespace().map(replica).collect()
+    }
+
+    fn set(members: &str, previous: &str) -> ReplicaSet {
+        ReplicaSet { members: replicas(members), previous: replicas(previous) }
+    }
+
+    fn candidates(groups: &[(&str, Availability)]) -> Vec<Candidate> {
+        let of_group = |&(names, availability): &(&str, Availability)| {
+            let is_up_to_date = matches!(availability, Serving | Draining | Retiring);
+            let replicas = replicas(names).into_iter();
+            replicas.map(move |replica| Candidate { replica, availability, is_up_to_date })
+        };
+        groups.iter().flat_map(of_group).collect()
+    }
+
+    #[test]
+    fn a_quorum_is_most_members_in_two_zones_and_of_both_lists() {
+        for (members, previous, holders, expected) in [
+            ("", "", "", true),
+            ("w1", "", "", false),
+            ("w1 w2", "", "w1", false),
+            ("w1 w2 w3", "", "w1 w3", true),
+            ("w1 w2 w3 w4", "", "w1 w2 w9", false),
+            ("a1 a2 a3", "", "a1 a2", true),
+            ("a1 a2 a3 b1 b2", "", "a1 a2 a3", false),
+            ("a1 a2 a3 b1 b2", "", "a1 a2 b2", true),
+            ("w3 w4 w5", "w1 w2 w3", "w3 w4 w5", false),
+            ("w3 w4 w5", "w1 w2 w3", "w2 w3 w4", true),
+        ] {
+            let is_quorum = set(members, previous).is_quorum(|it| holders.contains(it));
+            assert_eq!(is_quorum, expected, "{holders} of {members} and {previous}");
+        }
+    }
+
+    #[test]
+    fn the_set_follows_the_workers_and_then_stays() {
+        for (before, workers, after) in [
+            ("", &[("w1", Serving)][..], "w1"),
+            ("w1", &[("w1 w2 w3 w4 w5 w6", Serving)], "w1 w2 w3 w4 w5"),
+            ("a1 a2 a3 a4 a5", &[("a1 a2 a3 a4 a5 a6 b1", Serving)], "a1 a2 a3 a4 b1"),
+            ("w1 w2 w3 w4", &[("w1 w2 w3", Serving), ("w4", Away)], "w1 w2 w3 w4"),
+            ("w1 w2 w3 w4", &[("w1 w2 w3", Serving), ("w4", Overdue)], "w1 w2 w3"),
+            ("w1 w2 w3", &[("w1 w2", Serving), ("w3", Overdue)], "w1 w2 w3"),
+            ("w1 w2 w3", &[("w1 w2 w4", Serving), ("w3", Overdue)], "w1 w2 w4"),
+            ("w1 w2 w3", &[("w1 w4 w5", Serving), ("w2 w3", Overdue)], "w1 w2 w3"),
+            ("a1 a2 a3 b1", &[("a1 a2 a3", Serving), ("b1", Overdue)], "a1 a2 a3 b1"),
+            ("w1 w2", &[("w1", Serving), ("w2", Retiring)], "w1"),
+            ("w1", &[("w1", Retiring)], "w1"),
+            ("w1 w2 w3", &[("w1", Serving), ("w2 w3", Draining)], "w1"),
+            ("a1 a2 b1 b2", &[("a1 a2", Serving), ("b1 b2", Draining)], "a1 a2 b1"),
+            ("a1 a2 b1", &[("a1 a2", Serving), ("b1", Retiring)], "a1 a2"),
+        ] {
+            let steps =
+                std::iter::successors(Some(set(before, "")), |it| it.next(&candidates(workers)));
+            let steps = Vec::from_iter(steps.take(4));
+            assert!(steps.len() < 4, "{steps:?}");
+            assert_eq!(steps.last(), Some(&set(after, "")));
+        }
+    }
+
+    #[test]
+    fn a_change_whose_new_members_have_failed_is_taken_back() {
+        let workers = candidates(&[("w1", Serving), ("w2", Away)]);
+        let back = set("w1 w2", "w1").next(&workers).unwrap();
+        assert_eq!(back.next(&workers), Some(set("w1", "")));
+    }
+
+    #[test]
+    fn a_renamed_disk_never_counts_twice() {
+        assert!(set("w1 w2", "").lets_stand_in("w1", "w8"));
+        assert!(set("w8 w9", "w1 w2").lets_stand_in("w1", "w8"));
+        assert!(!set("w1 w2 w3", "").lets_stand_in("w1", "w2"));
+        assert!(!set("w1 w2", "").lets_stand_in("w1", "w1"));
+        assert!(!set("w8 w9", "").lets_stand_in("w1", "w8"));
+    }
+
+    #[test]
+    fn an_administrator_changes_the_set_only_if_it_has_no_quorum() {
+        let zones = set("a1 a2 a3 b1 b2", "");
+        assert_eq!(zones.forced(&replicas("a1 a2 b1")), None);
+        assert_eq!(zones.forced(&replicas("a1 a2 a3 a4")), Some(set("a1 a2 a3 a4", "")));
+        assert_eq!(zones.forced(&[]), None);
+        assert_eq!(zones.without("b1"), Some(set("a1 a2 a3 b2", "")));
+        assert_eq!(set("w1", "").without("w1"), None);
+    }
+}

@@ -1,0 +1,444 @@
+//! What a coordinator does, in the steps between which other nodes and faults may come.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use pivotwell_protocol::{ArchiveSpan, EpochId, RecordEnd, ReplicaStatus, Stamp};
+use pivotwell_replication::{
+    Availability, Candidate, Epoch, Evidence, LEAP, LocalRecord, LoggedCommit, ReplicaSet, Report,
+    SeenCommits, Verdict, has_leapt, judge,
+};
+use rand::RngExt;
+
+use crate::world::{Catalog, Message, Outcome, Violation, World};
+
+#[derive(Default)]
+pub struct Coordinator {
+    pub process: u64,
+    pub is_paused: bool,
+    pub has_lapsed: bool,
+    pub is_proven: bool,
+    /// The commit id in its folder.
+    pub record: Option<Stamp>,
+    period: u64,
+    run: Option<u64>,
+    tried: Option<Stamp>,
+    seen: SeenCommits,
+    cache: Cache,
+    /// What each worker last said, and in which of its runs.
+    pub heard: BTreeMap<usize, (u64, ReplicaStatus)>,
+    ahead: BTreeMap<usize, Stamp>,
+    /// The answers of the replicas that have yet to be weighed, and the period before they were asked.
+    asked: Option<(u64, BTreeMap<usize, ReplicaStatus>)>,
+    /// The changes that wait for a quorum.
+    pub unconfirmed: Vec<(u64, Stamp)>,
+    held: Option<Answer>,
+}
+
+#[derive(Clone, Default)]
+struct Cache {
+    changes: BTreeSet<u64>,
+    revision: u64,
+    recoveries: u64,
+    set: ReplicaSet,
+}
+
+/// It was read in a period that had no proof yet.
+struct Answer {
+    read: Cache,
+    period: u64,
+    /// What had been confirmed when its statement began.
+    due: BTreeSet<u64>,
+}
+
+impl Coordinator {
+    pub fn new(process: u64) -> Self {
+        Self { process, ..Self::default() }
+    }
+
+    pub fn has_seen_all_of(&self, catalog: &Catalog) -> bool {
+        self.seen.first_number() == catalog.log.last().map(|it| it.number)
+    }
+
+    fn end_period(&mut self) {
+        (self.period, self.is_proven) = (self.period + 1, false);
+    }
+}
+
+impl World {
+    pub fn restart_coordinator(&mut self, at: usize, is_emptied: bool) {
+        let record = self.coordinators[at].record.filter(|_| !is_emptied);
+        self.coordinators[at] = Coordinator { record, ..Coordinator::new(self.rng.random()) };
+    }
+
+    /// The start of each transaction. False if the coordinator has had to start again.
+    fn refresh(&mut self, at: usize) -> bool {
+        let (own, catalog) = (&mut self.coordinators[at], &self.database);
+        let is_new_run = own.run.replace(self.run) != Some(self.run);
+        if (std::mem::take(&mut own.has_lapsed) || is_new_run) && self.rules.proves_again {
+            own.end_period();
+        }
+        let is_whole = match self.rules.has_commit_ids {
+            true => own.seen.are_in(&catalog.log),
+            false => own.seen.first_number() <= catalog.log.last().map(|it| it.number),
+        };
+        if !is_whole {
+            self.note("noticed a loss", at);
+            self.restart_coordinator(at, false);
+            return false;
+        }
+        if !self.rules.has_commit_ids {
+            own.seen = SeenCommits::default();
+        }
+        own.seen.note(&catalog.log);
+        if own.cache.recoveries != catalog.recoveries {
+            own.cache = Cache { recoveries: catalog.recoveries, ..Cache::default() };
+        }
+        if catalog.revision > own.cache.revision {
+            let news = catalog.changes.iter().filter(|(_, at)| **at > own.cache.revision);
+            own.cache.changes.extend(Vec::from_iter(news.map(|(id, _)| *id)));
+            (own.cache.revision, own.cache.set) = (catalog.revision, catalog.set.clone());
+        }
+        true
+    }
+
+    fn refresh_proven(&mut self, at: usize) -> bool {
+        self.refresh(at) && self.coordinators[at].is_proven
+    }
+
+    /// A transaction that leaves no commit id for the disks.
+    fn write(&mut self, at: usize, change: impl FnOnce(&mut Catalog)) {
+        let catalog = Rc::make_mut(&mut self.database);
+        catalog.revision += 1;
+        change(catalog);
+        catalog
+            .log
+            .push(LoggedCommit { number: catalog.log.len() as u64 + 1, id: self.rng.random() });
+        if !self.sets.contains(&catalog.set) && !catalog.set.members.is_empty() {
+            self.sets.push(catalog.set.clone());
+        }
+        // The answer to the commit may be lost, and the database fail before it is asked again.
+        if self.rng.random_bool(0.9) {
+            self.refresh(at);
+        }
+    }
+
+    fn commit(&mut self, at: usize, change: impl FnOnce(&mut Catalog)) -> Stamp {
+        let is_last = |tried: &Stamp| {
+            self.database
+                .epochs
+                .0
+                .get(&tried.epoch)
+                .is_some_and(|it| it.committed == tried.revision && !it.doubted)
+        };
+        let tried = self.coordinators[at].tried.filter(is_last);
+        let epoch = tried.map_or(EpochId(self.rng.random()), |it| it.epoch);
+        self.write(at, |catalog| {
+            change(catalog);
+            catalog
+                .epochs
+                .0
+                .insert(epoch, Epoch { committed: catalog.revision, ..Epoch::default() });
+        });
+        *self.coordinators[at].tried.insert(Stamp { revision: self.database.revision, epoch })
+    }
+
+    fn serves(&self, at: usize, worker: usize) -> bool {
+        let (heard, now) = (self.coordinators[at].heard.get(&worker), &self.workers[worker]);
+        now.is_up && heard.is_some_and(|(run, _)| *run == now.run)
+    }
+
+    fn number_of(&self, worker: &str) -> usize {
+        self.workers.iter().position(|it| it.replica.worker == worker).unwrap()
+    }
+
+    fn has(&self, at: usize, worker: usize, commit: Stamp) -> bool {
+        let own = &self.coordinators[at];
+        !own.ahead.contains_key(&worker)
+            && own.heard.get(&worker).is_some_and(|it| it.1.has(commit))
+    }
+
+    fn is_on_a_quorum(&self, at: usize, commit: Stamp) -> bool {
+        let set = &self.coordinators[at].cache.set;
+        let has = |worker: &str| self.has(at, self.number_of(worker), commit);
+        match self.rules.has_quorum {
+            true => set.is_quorum(has),
+            false => set.workers().all(|it| has(it) || !self.serves(at, self.number_of(it))),
+        }
+    }
+
+    /// A worker's inventory.
+    pub fn hear(&mut self, at: usize, worker: usize) {
+        if self.workers[worker].is_up && self.refresh(at) {
+            let (own, now) = (&mut self.coordinators[at], &self.workers[worker]);
+            let status = now.disk.status();
+            match self.database.epochs.first_unknown(&status) {
+                Some(commit) if own.ahead.insert(worker, commit).is_none() => own.end_period(),
+                Some(_) => {}
+                None => drop(own.ahead.remove(&worker)),
+            }
+            own.heard.insert(worker, (now.run, status));
+        }
+    }
+
+    pub fn change(&mut self, at: usize) {
+        if self.refresh_proven(at) && !self.database.set.members.is_empty() {
+            let id = self.rng.random();
+            let commit =
+                self.commit(at, |catalog| _ = catalog.changes.insert(id, catalog.revision));
+            if self.coordinators[at].has_seen_all_of(&self.database) {
+                self.coordinators[at].unconfirmed.push((id, commit));
+            }
+            self.note("committed", (at, commit));
+        }
+    }
+
+    fn candidates(&self, at: usize) -> Vec<Candidate> {
+        let last = self.database.epochs.stamp();
+        let workers = self.workers.iter().enumerate().map(|(number, worker)| Candidate {
+            replica: worker.replica.clone(),
+            availability: match (worker.is_retiring, self.serves(at, number)) {
+                (true, true) if number % 2 == 1 => Availability::Draining,
+                (true, _) => Availability::Retiring,
+                (_, true) => Availability::Serving,
+                // The first has the lease.
+                _ if at == 0 => Availability::Overdue,
+                _ => Availability::Away,
+            },
+            is_up_to_date: self.serves(at, number)
+                && last.is_none_or(|it| self.has(at, number, it)),
+        });
+        workers.collect()
+    }
+
+    /// Sends records to the replicas, and to the workers that are to become replicas.
+    pub fn replicate(&mut self, at: usize) {
+        let Some(mark) = self.refresh_proven(at).then(|| self.database.mark()).flatten() else {
+            return;
+        };
+        let (catalog, own) = (&self.database, &self.coordinators[at]);
+        let wanted = catalog.set.wanted(&self.candidates(at));
+        let commits =
+            catalog.epochs.0.iter().map(|(&epoch, it)| Stamp { revision: it.committed, epoch });
+        for (&number, (run, status)) in &own.heard {
+            let worker = &self.workers[number].replica;
+            let is_replica = catalog.set.contains(&worker.worker) || wanted.contains(worker);
+            if is_replica && self.serves(at, number) && !status.has(mark.stamp) {
+                let known = commits.clone().chain(status.commits()).collect();
+                let end = RecordEnd {
+                    span: ArchiveSpan { since: 0, mark },
+                    known,
+                    replica_set: Vec::new(),
+                };
+                let (from, to) = ((at, own.process), (number, *run));
+                self.network.push(Message { from, to, catalog: catalog.clone(), end });
+            }
+        }
+    }
+
+    pub fn deliver(&mut self, message: Message, is_answered: bool) {
+        let ((at, process), (number, run)) = (message.from, message.to);
+        let worker = &mut self.workers[number];
+        if !worker.is_up || worker.run != run {
+            return;
+        }
+        worker.is_damaged &= !worker.disk.extend(&message);
+        let (own, status) = (&mut self.coordinators[at], worker.disk.status());
+        if !is_answered || own.process != process {
+            return;
+        }
+        if status.commits().all(|it| it.is_implied_by(&message.end.known)) {
+            own.heard.insert(number, (run, status));
+        } else if !own.is_paused {
+            self.hear(at, number);
+        }
+    }
+
+    pub fn confirm(&mut self, at: usize) {
+        for (id, commit) in std::mem::take(&mut self.coordinators[at].unconfirmed) {
+            let is_on_a_quorum = self.is_on_a_quorum(at, commit);
+            if is_on_a_quorum && self.rules.looks_after_the_quorum && !self.refresh(at) {
+                return;
+            }
+            let is_given_up = has_leapt(commit.revision, self.coordinators[at].cache.revision);
+            if is_on_a_quorum && self.is_on_a_quorum(at, commit) && !is_given_up {
+                self.coordinators[at].record = self.coordinators[at].record.max(Some(commit));
+                self.confirmed.insert(id);
+                self.note("confirmed", (at, commit));
+            } else {
+                self.coordinators[at].unconfirmed.push((id, commit));
+            }
+        }
+    }
+
+    /// Every disk learns the last commit's id, once a quorum has it.
+    pub fn tell(&mut self, at: usize, number: usize) {
+        let last = self.refresh_proven(at).then(|| self.database.epochs.stamp()).flatten();
+        if let Some(last) =
+            last.filter(|it| self.serves(at, number) && self.is_on_a_quorum(at, *it))
+        {
+            let worker = &mut self.workers[number];
+            worker.disk.remember(last);
+            worker.is_damaged &= self.database.set.contains(&worker.replica.worker);
+        }
+    }
+
+    pub fn review(&mut self, at: usize) {
+        if self.refresh_proven(at)
+            && let Some(mut next) = self.database.set.next(&self.candidates(at))
+        {
+            next.previous.retain(|_| self.rules.changes_in_two_steps);
+            self.note("set changed", (at, Vec::from_iter(next.workers()), next.members.len()));
+            self.commit(at, |catalog| catalog.set = next);
+        }
+    }
+
+    pub fn answer(&mut self, at: usize) -> Outcome {
+        if !self.coordinators[at].is_proven || !self.refresh(at) {
+            return Ok(());
+        }
+        let own = &mut self.coordinators[at];
+        if !own.cache.changes.iter().eq(self.database.changes.keys()) && own.is_proven {
+            return Err(Violation::MixedAnswer);
+        }
+        own.held = Some(Answer {
+            read: own.cache.clone(),
+            period: own.period,
+            due: self.confirmed.clone(),
+        });
+        self.release_answer(at)
+    }
+
+    fn release_answer(&mut self, at: usize) -> Outcome {
+        let own = &mut self.coordinators[at];
+        let Some(Answer { read, period, due }) = own.held.take_if(|_| own.is_proven) else {
+            return Ok(());
+        };
+        if period != own.period || read.recoveries != own.cache.recoveries {
+            return Ok(());
+        }
+        self.note("answered", at);
+        let is_whole = due.intersection(&self.confirmed).all(|id| read.changes.contains(id));
+        is_whole.then_some(()).ok_or(Violation::OldAnswer)
+    }
+
+    pub fn ask_replicas(&mut self, at: usize) {
+        if self.refresh(at) && !self.coordinators[at].is_proven {
+            let serving = (0..self.workers.len()).filter(|&worker| self.serves(at, worker));
+            let answers =
+                serving.map(|worker| (worker, self.workers[worker].disk.status())).collect();
+            self.coordinators[at].asked = Some((self.coordinators[at].period, answers));
+        }
+    }
+
+    fn verdict(&self, at: usize, answers: &BTreeMap<usize, ReplicaStatus>) -> Verdict {
+        let (own, catalog) = (&self.coordinators[at], &self.database);
+        let name = |number: &usize| self.workers[*number].replica.worker.clone();
+        let reports =
+            answers.iter().map(|(it, status)| (name(it), Report::of(status, &catalog.epochs)));
+        let ahead = own.ahead.iter().filter(|(_, commit)| !catalog.epochs.know(**commit));
+        judge(&Evidence {
+            set: &catalog.set,
+            reports: &reports.chain(ahead.map(|(it, _)| (name(it), Report::Ahead))).collect(),
+            local_record: match own.record {
+                Some(commit) if !catalog.epochs.know(commit) => LocalRecord::Ahead,
+                Some(_) if self.coordinators.len() == 1 => LocalRecord::Complete,
+                _ => LocalRecord::Partial,
+            },
+            has_moved: catalog.home != self.identity,
+            has_stored_tables: self.has_stored_tables,
+            has_waited: true,
+        })
+    }
+
+    pub fn weigh(&mut self, at: usize) -> Outcome {
+        if self.refresh(at)
+            && let Some((period, answers)) = self.coordinators[at].asked.take()
+            && self.verdict(at, &answers) == Verdict::Current
+            && period == self.coordinators[at].period
+        {
+            self.believe(at);
+            self.note("proven", at);
+        }
+        self.release_answer(at)
+    }
+
+    fn believe(&mut self, at: usize) {
+        Rc::make_mut(&mut self.database).home = self.identity;
+        let own = &mut self.coordinators[at];
+        (own.is_proven, own.record) = (true, own.record.max(self.database.epochs.stamp()));
+        own.ahead.clear();
+    }
+
+    /// `ALTER SYSTEM RECOVER CATALOG`.
+    pub fn recover(&mut self, at: usize) -> Outcome {
+        (0..self.workers.len()).for_each(|worker| self.hear(at, worker));
+        let live =
+            self.workers.iter().filter(|it| it.is_up).filter_map(|it| it.disk.replica.clone());
+        let is_later = |it: &Rc<Catalog>| {
+            !self.database.descends_from(it.epochs.stamp())
+                && it.descends_from(self.database.epochs.stamp())
+        };
+        if let Some(replica) = live.filter(is_later).max_by_key(|it| it.epochs.stamp())
+            && self.refresh(at)
+        {
+            self.write(at, |catalog| {
+                catalog.revision = catalog.revision.max(replica.revision + 1);
+                catalog.changes =
+                    replica.changes.keys().map(|id| (*id, catalog.revision)).collect();
+                (catalog.epochs, catalog.set) = (replica.epochs.clone(), replica.set.clone());
+                catalog.recoveries += 1;
+            });
+            self.coordinators[at].end_period();
+            self.note("recovered", (at, replica.epochs.stamp()));
+        }
+        self.ask_replicas(at);
+        self.weigh(at)
+    }
+
+    /// `ALTER WORKER … RETIRE` of one that is away, whose disk is gone for good.
+    pub fn give_up(&mut self, at: usize, number: usize) {
+        let serves = |worker: &str| self.serves(at, self.number_of(worker));
+        let rest = self.database.set.without(&self.workers[number].replica.worker);
+        let rest =
+            rest.filter(|rest| !self.database.set.is_quorum(serves) && rest.is_quorum(serves));
+        if let Some(rest) = rest.filter(|_| self.refresh_proven(at)) {
+            self.destroy(number);
+            self.note("gave up", number);
+            self.commit(at, |catalog| catalog.set = rest);
+        }
+    }
+
+    /// `ALTER SYSTEM ACCEPT CATALOG`, by an administrator who sees it through. If the absent workers
+    /// matter to any set's quorum, their disks are gone for good, as the statement asserts.
+    pub fn accept(&mut self, at: usize) -> Outcome {
+        self.settle(at)?;
+        let present = self.workers.iter().filter(|it| it.is_up).map(|it| it.replica.clone());
+        let present = Vec::from_iter(present);
+        let (forced, is_proven) =
+            (self.database.set.forced(&present), self.coordinators[at].is_proven);
+        if present.is_empty() || is_proven && forced.is_none() {
+            return Ok(());
+        }
+        let is_absent = |name: &str| present.iter().all(|it| it.worker != name);
+        if forced.is_some() || self.sets.iter().any(|set| set.could_hide_a_commit(is_absent)) {
+            let absent = (0..self.workers.len()).filter(|&it| !self.workers[it].is_up);
+            Vec::from_iter(absent).into_iter().for_each(|it| self.destroy(it));
+        }
+        let own = &self.coordinators[at];
+        let latest = own.ahead.values().copied().chain(own.record).map(|it| it.revision).max();
+        self.note("accepted", (at, is_proven, forced.is_some()));
+        self.commit(at, |catalog| {
+            if !is_proven {
+                catalog.revision = catalog.revision.max(latest.unwrap_or(0)) + LEAP;
+                catalog.epochs.0.values_mut().for_each(|it| it.doubted = true);
+            }
+            catalog.set = forced.unwrap_or(catalog.set.clone());
+        });
+        if !is_proven {
+            self.confirmed.retain(|id| self.database.changes.contains_key(id));
+        }
+        self.believe(at);
+        self.settle(at)
+    }
+}

@@ -1,0 +1,178 @@
+//! What goes wrong, and what an operator does.
+//!
+//! Two faults are bounded, since no protocol could survive them. Disks are not damaged so often that
+//! the damaged ones alone are a quorum, unless the history is reckless. And the database is restored in
+//! place only while each coordinator is paused or has seen its last commit.
+
+use std::rc::Rc;
+
+use pivotwell_replication::LoggedCommit;
+use rand::RngExt;
+
+use crate::world::{Catalog, Disk, Outcome, World};
+
+impl World {
+    pub fn strike(&mut self) -> Outcome {
+        let (at, worker) = (self.any_coordinator(), self.any_worker());
+        match self.rng.random_range(0..100) {
+            0..12 => self.workers[worker].is_up = false,
+            12..28 => self.start(worker),
+            28..31 => {
+                self.zone_of(worker).into_iter().for_each(|it| self.workers[it].is_up = false)
+            }
+            31..36 => (0..self.workers.len()).for_each(|it| self.start(it)),
+            36..41 => self.empty(&[worker], false),
+            41..43 => {
+                let is_for_good = self.rng.random_bool(0.3);
+                self.empty(&self.zone_of(worker), is_for_good);
+            }
+            43..48 => self.roll_back(worker),
+            48..52 => self.workers[worker].is_retiring ^= true,
+            52..56 => {
+                let is_emptied = self.rng.random();
+                self.restart_coordinator(at, is_emptied);
+            }
+            56..61 => self.pause(at),
+            61..68 => self.coordinators[at].is_paused = false,
+            68..72 => self.fail_over(),
+            72..74 => return self.fail_over_in_mid_commit(at),
+            74..77 => self.restore_in_place(),
+            77..79 => self.restore_a_backup(),
+            _ if self.coordinators[at].is_paused => {}
+            79..82 => self.give_up(at, worker),
+            82..90 => return self.recover(at),
+            90..96 => return self.settle(at),
+            _ => return self.accept(at),
+        }
+        Ok(())
+    }
+
+    fn zone_of(&self, worker: usize) -> Vec<usize> {
+        let zone = &self.workers[worker].replica.zone;
+        let is_there =
+            |it: &usize| *it == worker || zone.is_some() && self.workers[*it].replica.zone == *zone;
+        (0..self.workers.len()).filter(is_there).collect()
+    }
+
+    fn start(&mut self, number: usize) {
+        let worker = &mut self.workers[number];
+        if !worker.is_up && !worker.is_lost_for_good {
+            (worker.is_up, worker.run) = (true, worker.run + 1);
+        }
+    }
+
+    fn pause(&mut self, at: usize) {
+        (self.coordinators[at].is_paused, self.coordinators[at].has_lapsed) = (true, true);
+    }
+
+    /// Whether these may be damaged too, for every set that a backup may have.
+    fn may_damage(&self, workers: &[usize]) -> bool {
+        let is_damaged = |name: &str| {
+            let mut all = self.workers.iter().enumerate();
+            all.any(|(number, it)| {
+                it.replica.worker == name && (it.is_damaged || workers.contains(&number))
+            })
+        };
+        !self.sets.iter().any(|set| set.could_hide_a_commit(is_damaged))
+    }
+
+    fn replace_disk(&mut self, number: usize, disk: Disk) {
+        let worker = &mut self.workers[number];
+        (worker.disk, worker.is_damaged, worker.is_up) = (disk, true, false);
+    }
+
+    pub fn destroy(&mut self, number: usize) {
+        self.replace_disk(number, Disk::default());
+        self.workers[number].earlier_disk = Disk::default();
+        self.is_reckless |= !self.may_damage(&[]);
+        self.has_stored_tables |= self.is_reckless;
+    }
+
+    fn empty(&mut self, workers: &[usize], is_for_good: bool) {
+        let has_rollbacks = self.workers.iter().any(|it| it.disk.was_put_back);
+        if self.is_reckless && !has_rollbacks || self.may_damage(workers) {
+            self.note(if workers.len() > 1 { "lost a zone" } else { "emptied" }, workers);
+            for &number in workers {
+                self.destroy(number);
+                self.workers[number].is_lost_for_good |= is_for_good;
+            }
+        }
+    }
+
+    /// A folder that is copied back shows that. A snapshot of a disk does not, so it is used only
+    /// while the others that know the last commit are a quorum.
+    fn roll_back(&mut self, number: usize) {
+        if self.is_reckless || !self.may_damage(&[number]) {
+            return;
+        }
+        let last = self.workers.iter().map(|it| it.disk.told).max().flatten();
+        let knows = |name: &str| {
+            let mut all = self.workers.iter().enumerate();
+            all.any(|(other, it)| {
+                other != number && it.replica.worker == name && it.disk.told == last
+            })
+        };
+        let is_unseen = self.sets.iter().all(|set| set.is_quorum(knows))
+            && self.coordinators.iter().all(|it| it.unconfirmed.is_empty());
+        let earlier = self.workers[number].earlier_disk.clone();
+        self.replace_disk(
+            number,
+            Disk { was_put_back: earlier.was_put_back || !is_unseen, ..earlier },
+        );
+        self.note(if is_unseen { "rolled back unseen" } else { "put back" }, number);
+    }
+
+    /// Mostly a recent one. A catalog that has never had a worker cannot be told from a new one, so
+    /// only a backup, which is marked, goes back so far.
+    fn earlier_catalog(&mut self) -> Rc<Catalog> {
+        let back = self.rng.random_range(1..=self.earlier.len()).min(self.rng.random_range(1..=4));
+        let earlier = &self.earlier[self.earlier.len() - back];
+        if earlier.set.members.is_empty() { self.database.clone() } else { earlier.clone() }
+    }
+
+    /// The server may or may not show that it has been promoted.
+    fn fail_over(&mut self) {
+        if self.rng.random_bool(0.8) {
+            self.database = self.earlier_catalog();
+        }
+        self.run += 1;
+        self.identity += u64::from(self.rng.random::<bool>());
+        self.note("failed over", self.database.epochs.stamp());
+    }
+
+    /// Another coordinator has the catalog proven before the commit's records arrive. Single steps
+    /// seldom fall in this order.
+    fn fail_over_in_mid_commit(&mut self, at: usize) -> Outcome {
+        let (other, before) = (self.any_coordinator(), self.database.clone());
+        if self.coordinators[at].is_paused || self.coordinators[other].is_paused {
+            return Ok(());
+        }
+        self.change(at);
+        self.replicate(at);
+        (self.database, self.run) = (before, self.run + 1);
+        self.note("failed over", self.database.epochs.stamp());
+        self.ask_replicas(other);
+        self.weigh(other)?;
+        self.deliver_all();
+        self.confirm(at);
+        self.answer(other)
+    }
+
+    fn restore_in_place(&mut self) {
+        for at in 0..self.coordinators.len() {
+            if !self.coordinators[at].has_seen_all_of(&self.database) || self.rng.random() {
+                self.pause(at);
+            }
+        }
+        self.database = self.earlier_catalog();
+        self.note("restored in place", self.database.epochs.stamp());
+    }
+
+    pub fn restore_a_backup(&mut self) {
+        let backup = &self.earlier[self.rng.random_range(0..self.earlier.len())];
+        let log = vec![LoggedCommit { number: 1, id: self.rng.random() }];
+        self.database = Rc::new(Catalog { log, ..Catalog::clone(backup) });
+        (self.run, self.identity) = (self.run + 1, self.identity + 1);
+        self.note("restored a backup", self.database.epochs.stamp());
+    }
+}

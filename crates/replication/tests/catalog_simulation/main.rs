@@ -1,0 +1,81 @@
+//! Runs the catalog's three rules through random histories of faults, with the functions that the
+//! coordinator and the workers use. `PIVOTWELL_SEEDS=100000` makes it long.
+//!
+//! It checks that no answer lacks a confirmed change or mixes two histories, and that in the end a
+//! backup of any age recovers every confirmed change.
+
+mod coordinator;
+mod faults;
+mod world;
+
+use std::collections::BTreeSet;
+
+use world::{Rules, Violation, World};
+
+const ALL_RULES: Rules = Rules {
+    has_quorum: true,
+    has_commit_ids: true,
+    proves_again: true,
+    looks_after_the_quorum: true,
+    changes_in_two_steps: true,
+};
+/// Enough to find each rule's absence.
+const SEEDS: u64 = 3000;
+
+#[test]
+fn no_confirmed_change_is_lost_and_no_answer_is_old() {
+    let seeds = std::env::var("PIVOTWELL_SEEDS").map_or(SEEDS, |it| it.parse().unwrap());
+    let mut totals = world::Counts::new();
+    for seed in 0..seeds {
+        let mut world = World::new(seed, ALL_RULES);
+        if let Err(violation) = world.run() {
+            panic!("seed {seed}: {violation:?}, after\n{}", world.events.join("\n"));
+        }
+        world
+            .counts
+            .into_iter()
+            .for_each(|(event, count)| *totals.entry(event).or_default() += count);
+    }
+    println!("{seeds} seeds: {totals:#?}");
+    // Rules that refused everything would pass too.
+    for (event, least) in [("confirmed", 5), ("answered", 5), ("set changed", 1), ("recovered", 1)]
+    {
+        assert!(totals[event] >= least * seeds, "{event}: {}", totals[event]);
+    }
+}
+
+fn violations_with(rules: Rules) -> BTreeSet<Violation> {
+    let found = Vec::from_iter((0..SEEDS).filter_map(|seed| World::new(seed, rules).run().err()));
+    println!("{} of {SEEDS} seeds fail", found.len());
+    found.into_iter().collect()
+}
+
+#[test]
+fn a_quorum_of_the_disks_that_happen_to_serve_loses_a_change() {
+    let found = violations_with(Rules { has_quorum: false, ..ALL_RULES });
+    assert!(found.contains(&Violation::LostChange), "{found:?}");
+}
+
+#[test]
+fn a_proof_at_the_start_alone_gives_an_old_answer_after_a_failover() {
+    let found = violations_with(Rules { proves_again: false, ..ALL_RULES });
+    assert!(found.contains(&Violation::OldAnswer), "{found:?}");
+}
+
+#[test]
+fn counters_in_place_of_commit_ids_mix_two_catalogs_after_a_restore() {
+    let found = violations_with(Rules { has_commit_ids: false, ..ALL_RULES });
+    assert!(found.contains(&Violation::MixedAnswer), "{found:?}");
+}
+
+#[test]
+fn a_confirmation_without_a_last_look_at_the_database_gives_an_old_answer() {
+    let found = violations_with(Rules { looks_after_the_quorum: false, ..ALL_RULES });
+    assert!(found.contains(&Violation::OldAnswer), "{found:?}");
+}
+
+#[test]
+fn a_set_that_changes_in_one_step_gives_an_old_answer() {
+    let found = violations_with(Rules { changes_in_two_steps: false, ..ALL_RULES });
+    assert!(found.contains(&Violation::OldAnswer), "{found:?}");
+}

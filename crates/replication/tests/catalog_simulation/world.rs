@@ -1,0 +1,288 @@
+//! The database, the disks and the network, and what the clients have been promised.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use pivotwell_protocol::{ArchiveMark, RecordEnd, ReplicaStatus, Stamp};
+use pivotwell_replication::{Epochs, LoggedCommit, Replica, ReplicaSet};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::coordinator::Coordinator;
+
+const STEPS: usize = 600;
+
+#[derive(Clone, Copy)]
+pub struct Rules {
+    /// Otherwise a commit waits only for the replicas that serve.
+    pub has_quorum: bool,
+    /// Otherwise a process compares only the numbers of commits.
+    pub has_commit_ids: bool,
+    /// Otherwise only a start needs a proof.
+    pub proves_again: bool,
+    pub looks_after_the_quorum: bool,
+    pub changes_in_two_steps: bool,
+}
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Violation {
+    /// An answer lacks a change that was confirmed before its statement began.
+    OldAnswer,
+    /// An answer is of no state that the database has had.
+    MixedAnswer,
+    /// No replica has a confirmed change.
+    LostChange,
+    /// The replicas are intact and agree, and yet a recovery does not end in a proof.
+    Stuck,
+}
+
+pub type Outcome = Result<(), Violation>;
+pub type Counts = BTreeMap<&'static str, u64>;
+
+/// All that is in the catalog at one moment.
+#[derive(Clone, Default)]
+pub struct Catalog {
+    /// The clients' changes, each with the revision that last wrote it.
+    pub changes: BTreeMap<u64, u64>,
+    pub revision: u64,
+    pub epochs: Epochs,
+    pub set: ReplicaSet,
+    pub log: Vec<LoggedCommit>,
+    pub recoveries: u64,
+    /// The identity of the database in which it was last proven.
+    pub home: u64,
+}
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub told: Option<Stamp>,
+    pub replica: Option<Rc<Catalog>>,
+    pub was_put_back: bool,
+}
+
+pub struct Worker {
+    pub replica: Replica,
+    pub disk: Disk,
+    pub is_up: bool,
+    pub is_retiring: bool,
+    /// Changes at each start. No call of an earlier run reaches it.
+    pub run: u64,
+    pub earlier_disk: Disk,
+    /// It has been emptied or rolled back, and has not caught up.
+    pub is_damaged: bool,
+    pub is_lost_for_good: bool,
+}
+
+/// A record on its way to a replica.
+pub struct Message {
+    /// The sender, and which of its processes.
+    pub from: (usize, u64),
+    /// The worker, and which of its runs.
+    pub to: (usize, u64),
+    pub catalog: Rc<Catalog>,
+    pub end: RecordEnd,
+}
+
+pub struct World {
+    pub rng: ChaCha8Rng,
+    pub rules: Rules,
+    pub database: Rc<Catalog>,
+    pub run: u64,
+    pub identity: u64,
+    /// What standbys, snapshots and backups have.
+    pub earlier: Vec<Rc<Catalog>>,
+    pub workers: Vec<Worker>,
+    pub coordinators: Vec<Coordinator>,
+    pub network: Vec<Message>,
+    /// Every set that a catalog has recorded.
+    pub sets: Vec<ReplicaSet>,
+    pub confirmed: BTreeSet<u64>,
+    /// Any number of disks may be emptied. Changes may then be lost, but no answer may be wrong.
+    pub is_reckless: bool,
+    pub has_stored_tables: bool,
+    pub events: Vec<String>,
+    pub counts: Counts,
+}
+
+impl Catalog {
+    pub fn mark(&self) -> Option<ArchiveMark> {
+        Some(ArchiveMark { stamp: self.epochs.stamp()?, lineage: 0, versions: [0; 3] })
+    }
+
+    pub fn descends_from(&self, commit: Option<Stamp>) -> bool {
+        commit.is_none_or(|it| self.epochs.know(it))
+    }
+}
+
+impl Disk {
+    pub fn status(&self) -> ReplicaStatus {
+        let head = self.replica.as_ref().and_then(|it| it.mark());
+        let (last_commit, was_put_back) = (self.told, self.was_put_back);
+        ReplicaStatus { last_commit, was_put_back, head, ..ReplicaStatus::default() }
+    }
+
+    pub fn remember(&mut self, commit: Stamp) {
+        if self.told.is_none_or(|own| own.revision <= commit.revision) {
+            (self.told, self.was_put_back) = (Some(commit), false);
+        }
+    }
+
+    /// Says whether it has taken the record.
+    pub fn extend(&mut self, message: &Message) -> bool {
+        let (status, commit) = (self.status(), message.end.span.mark.stamp);
+        let fits = !status.has(commit) && status.commits().all(|it| message.end.may_follow(it));
+        if fits {
+            self.replica = Some(message.catalog.clone());
+            self.remember(commit);
+        }
+        fits
+    }
+}
+
+impl World {
+    pub fn new(seed: u64, rules: Rules) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let (workers, zones) = (rng.random_range(1..=9), rng.random_range(0..=3));
+        let worker = |number: usize| Worker {
+            replica: Replica {
+                worker: format!("w{number}"),
+                zone: (zones > 0).then(|| format!("z{}", rng.random_range(0..zones))),
+            },
+            disk: Disk::default(),
+            is_up: number == 0 || rng.random_bool(0.7),
+            is_retiring: false,
+            run: 0,
+            earlier_disk: Disk::default(),
+            is_damaged: false,
+            is_lost_for_good: false,
+        };
+        let workers = (0..workers).map(worker).collect();
+        let is_reckless = rng.random_bool(0.2);
+        let coordinators =
+            (0..rng.random_range(1..=3)).map(|_| Coordinator::new(rng.random())).collect();
+        Self {
+            has_stored_tables: is_reckless || rng.random(),
+            rng,
+            rules,
+            database: Rc::default(),
+            run: 0,
+            identity: 0,
+            earlier: vec![Rc::default()],
+            workers,
+            coordinators,
+            network: Vec::new(),
+            sets: Vec::new(),
+            confirmed: BTreeSet::new(),
+            is_reckless,
+            events: Vec::new(),
+            counts: Counts::new(),
+        }
+    }
+
+    pub fn note(&mut self, event: &'static str, detail: impl std::fmt::Debug) {
+        *self.counts.entry(event).or_default() += 1;
+        self.events.push(format!("{event} {detail:?}"));
+    }
+
+    pub fn any_worker(&mut self) -> usize {
+        self.rng.random_range(0..self.workers.len())
+    }
+
+    pub fn any_coordinator(&mut self) -> usize {
+        self.rng.random_range(0..self.coordinators.len())
+    }
+
+    pub fn run(&mut self) -> Outcome {
+        self.settle(0)?;
+        // Some histories are calm, so that changes get far, and some are storms.
+        let share_of_faults = self.rng.random_range(0.02..0.2);
+        for _ in 0..STEPS {
+            match self.rng.random_bool(share_of_faults) {
+                true => self.strike()?,
+                false => self.work()?,
+            }
+        }
+        self.recover_in_the_end()
+    }
+
+    /// One step of one node. Each is a point at which others may come between.
+    fn work(&mut self) -> Outcome {
+        let (at, worker) = (self.any_coordinator(), self.any_worker());
+        match self.rng.random_range(0..100) {
+            0..20 => self.deliver_any(),
+            20..24 => self.earlier.push(self.database.clone()),
+            24..26 => self.workers[worker].earlier_disk = self.workers[worker].disk.clone(),
+            _ if self.coordinators[at].is_paused => {}
+            26..38 => self.hear(at, worker),
+            38..48 => self.change(at),
+            48..60 => self.replicate(at),
+            60..70 => self.confirm(at),
+            70..80 => return self.answer(at),
+            80..84 => self.tell(at, worker),
+            84..90 => self.review(at),
+            90..96 => self.ask_replicas(at),
+            _ => return self.weigh(at),
+        }
+        Ok(())
+    }
+
+    fn deliver_any(&mut self) {
+        for _ in 0..self.network.len().min(3) {
+            let message = self.network.swap_remove(self.rng.random_range(0..self.network.len()));
+            let is_answered = self.rng.random_bool(0.9);
+            self.deliver(message, is_answered);
+        }
+    }
+
+    pub fn deliver_all(&mut self) {
+        std::mem::take(&mut self.network).into_iter().for_each(|it| self.deliver(it, true));
+    }
+
+    /// Lets one coordinator work undisturbed.
+    pub fn settle(&mut self, at: usize) -> Outcome {
+        for _ in 0..4 {
+            (0..self.workers.len()).for_each(|worker| self.hear(at, worker));
+            self.ask_replicas(at);
+            self.weigh(at)?;
+            self.replicate(at);
+            self.deliver_all();
+            self.confirm(at);
+            self.review(at);
+        }
+        Ok(())
+    }
+
+    /// All nodes come back, with a backup of any age for a catalog.
+    fn recover_in_the_end(&mut self) -> Outcome {
+        self.network.clear();
+        self.workers.iter_mut().for_each(|it| it.is_up = !it.is_lost_for_good);
+        let replicas = Vec::from_iter(self.workers.iter().filter_map(|it| it.disk.replica.clone()));
+        let has_all =
+            |it: &&Rc<Catalog>| self.confirmed.iter().all(|id| it.changes.contains_key(id));
+        let best = replicas.iter().filter(has_all).max_by_key(|it| it.epochs.stamp()).cloned();
+        if best.is_none() && !self.confirmed.is_empty() && !self.is_reckless {
+            return Err(Violation::LostChange);
+        }
+        self.restore_a_backup();
+        (0..self.coordinators.len()).for_each(|at| self.restart_coordinator(at, true));
+        // A commit that was never confirmed may be left on a disk or in a backup, beside a history
+        // that went on without it. Then only an administrator can choose.
+        let is_one_history = best.is_some_and(|best| {
+            best.descends_from(self.database.epochs.stamp())
+                && self
+                    .workers
+                    .iter()
+                    .all(|it| best.epochs.first_unknown(&it.disk.status()).is_none())
+        });
+        self.recover(0)?;
+        match self.coordinators[0].is_proven {
+            true => self.note("ended with a proof", ()),
+            false if self.is_reckless => {
+                self.note("ended with a refusal, after too much damage", ())
+            }
+            false if is_one_history => return Err(Violation::Stuck),
+            false => self.note("ended with a refusal, between two histories", ()),
+        }
+        self.answer(0)
+    }
+}

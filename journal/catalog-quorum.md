@@ -1,0 +1,85 @@
+# A true quorum for the catalog's replicas
+
+## The problem
+
+Six open bugs had three roots. All six were reproduced at `40717ff6` before any change.
+
+| Root | Bugs | How it showed |
+|---|---|---|
+| A quorum was of the disks that happened to serve, down to none | s44, p26, p54 | With all workers killed, a `REVOKE` was confirmed. After a restore and a successful `RECOVER` the right was back. |
+| Caches were checked by counters, which can come round again | s46, p53 | After a restore in place, a paused coordinator's `INSERT INTO lost` succeeded, though `lost` was gone and another table had its id. |
+| PostgreSQL was asked whether it might have lost commits | s45 | A server that hides its timeline, or has a synchronous standby other than the promoted one, gave an old answer. |
+
+Each earlier fix had added a case: three kinds of quorum by the state of the coordinator's folder, a list of counters that must rise, a table of
+the server's runs.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Patch each bug | Small | The fourth round of such patches. Nothing says that it is the last. |
+| Raft, with openraft | A known protocol | One voter cannot notice its own rollback, a lost log is undefined behaviour, and PostgreSQL must stay as a backend. Judged from its documents, not built. |
+| **One database orders commits, and the replicas are a true quorum** | Stored data and commands stay. Lookups gain no round trip. | The protocol is ours, so it needs a simulation. |
+
+## The rules
+
+They are pure functions in `crates/replication`, which the coordinator and the simulation both call.
+
+1. **A quorum of a recorded set** (`replica_set.rs`). Most of up to five workers, in two zones if there are two. The set changes in two commits, as
+   Raft's joint consensus does, and a newcomer is filled first. Otherwise a restart in mid-change would find a quorum of empty disks.
+2. **A random id for each commit** (`seen_commits.rs`). Each transaction checks that the last id which its process had seen before it began is still there.
+3. **A proof after every start, new run of the server or lapse of 4 s** (`proof.rs`). A statement's own read may be the first to reach the new
+   run, so the check comes after its read, and for a commit inside its transaction.
+
+Smaller choices:
+
+- **Members are names, not disks.** An emptied disk is then refilled without a commit, so a lagging standby that missed only that is not stale.
+- **Most of four is three.** Two of four would keep changes going through two failures, but two coordinators on two halves of a split database could then both confirm.
+- **Two workers need both.** With one of two, a single lost disk and the database would take a confirmed change.
+- **The id on the disks is still a revision and a random epoch.** A row for each commit would have to be pruned, and a backup of any age could then not be
+  shown to be an ancestor. The gap was that a lost commit and its retry could share an id. Now a coordinator that does not find its last try draws a new epoch.
+- **A lock-out does not wait for a quorum.** It commits at once and answers `08007`. The alternative was `ACCEPT CATALOG` first, which weakens the set for an unrelated reason.
+
+## What was meant to go, and stayed
+
+- **`home.rs`**, which tells a copied or failed-over database from the original. The plan was to delete it. But a cluster without stored tables must start on
+  emptied disks, and then it is the only evidence left. Without it two passing tests would give an old answer: a copied file and a standby that lagged, each with all
+  nodes emptied. It is now one input of `judge`, used only where the replicas prove nothing.
+- **`timeline()` and `may_lose_commits()`** no longer decide anything about the catalog, but for `home.rs`. The journals of running queries still use them.
+
+`RISING`, `server_runs`, the three quorums of `witnesses.rs` and the call to every disk at each commit are gone.
+
+## The simulation
+
+`PIVOTWELL_SEEDS=100000 cargo test -p pivotwell-replication --test catalog_simulation -- --nocapture`
+
+Each seed has 1 to 9 workers in up to 3 zones, 1 to 3 coordinators and 600 steps. Records arrive late, out of order or unanswered. It models the coordinator's
+steps, and does not run its Tokio code or the records' encoding.
+
+SIMULATION
+
+Its assumptions are the limits in `docs/catalog.md`. The damaged disks are never a quorum by themselves, except in the reckless fifth of the seeds, where any number is
+emptied and only the answers are judged. A rollback that leaves no trace strikes only while the other disks that know the last commit are a quorum.
+
+## What was found on the way
+
+- **A confirmation needs a last look at the database.** Records can be on their way while the database fails over and another coordinator has it proven. So the
+  coordinator reads the counters once after the quorum has answered. This was found by reasoning, and the simulation fails without it.
+- **A replica took a record of another history**, since it compared only revisions. A record now lists the commits that its catalog has. Found by reading.
+- **A commit that an acceptance gave up could be confirmed**, by a coordinator that slept through the acceptance, a failover and a recovery. The replicas had a
+  higher revision, which seemed to imply it. Found by seed 3404.
+- **An acceptance of a backup from before the first worker left the set empty.** Found by seed 1666.
+- **Two acceptances, each with the other's workers away, make two histories that can each be proven** (seed 23574). No rule can mend that: the statement asserts
+  that the absent are gone. The docs say so, and the simulation now destroys those disks.
+- **A wrong guess:** p54 was put down to a recovery that did not wait for workers. A test of that passed on the old program. The real cause was s44's: the change had been
+  confirmed while the first workers were still joining, so it was on no disk, and the refusal was right.
+- **A folder that is copied back can be noticed**, by its commit id's time of change. Such a disk no longer vouches while a replica is silent.
+
+## What it costs
+
+- Changes stop while most of the set is away, or one of two zones, or one of two workers. Before, they went on, and could be lost.
+- By reading the code, not by measuring: a commit no longer calls and syncs every disk. It gains one read of the database after the quorum. Each transaction that advances a
+  counter gains three statements, and each snapshot read one. A statement's `refresh` is still one query.
+- The table `commits` keeps 65,536 rows. A coordinator that sleeps through more starts again.
+- Each replica reserves 4 MiB. A record over 1 MiB is staged outside that reserve, so a disk that is quite full cannot take a snapshot.
+- A worker that comes or goes may cause two commits, so an older backup needs `RECOVER` more often.
