@@ -12,12 +12,12 @@ use std::path::Path;
 use pivotwell_protocol::{Error, Result, SqlState};
 use ring::digest;
 
-use crate::archive::{BACKUPS_LACK_KEY, make_key};
 use crate::database::{address, log, postgres, sqlite};
 use crate::history::forget_running_queries;
 use crate::home::uproot;
 use crate::manifests::{REVISION, begin_backup, end_backup};
 use crate::ownership::LEASE;
+use crate::replica_records::{BACKUPS_LACK_KEY, make_key};
 use crate::{Catalog, Database, Durability, Row, Transaction, Value, migrations, values};
 
 /// SQLite's, and where its header counts the file's pages.
@@ -42,7 +42,7 @@ pub fn back_up(location: &str, to: &Path) -> Result<()> {
     // A catalog that had never been opened is known for one only now.
     check_replaceable(to)?;
     check_same_cluster(&catalog, to)?;
-    // A catalog that has just been upgraded has no key yet, and its archives will need one.
+    // A catalog that has just been upgraded has no key yet, and its replicas will need one.
     let began =
         catalog.write(Durability::Now, |db| make_key(db).and_then(|()| begin_backup(db)))?;
     let revision = write_backup(&catalog, to, began);

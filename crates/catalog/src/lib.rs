@@ -5,7 +5,6 @@
 //! operating system's hands before it is confirmed, so it survives the death of the process, and
 //! reaches the disk a moment later. No crash of either kind makes a query id come round again.
 
-mod archive;
 mod backup;
 mod cached;
 mod column_types;
@@ -21,6 +20,7 @@ mod migrations;
 mod ownership;
 mod passes;
 mod recorder;
+mod replica_records;
 mod replica_set;
 mod statistics;
 mod tables;
@@ -41,7 +41,6 @@ use pivotwell_protocol::{EpochId, Error, Result};
 use cached::Cached;
 use database::{Database, Durability, Row, ToValue, Transaction, Value};
 
-pub use archive::ArchiveRecord;
 pub use backup::{back_up, restore};
 pub use contents::{Contents, Written, conflict, is_conflict, keys_conflict};
 pub use counts::{Count, Health};
@@ -57,6 +56,7 @@ pub use manifests::{
 };
 pub use ownership::{Coordinator, DISTINCT_IDS, LEASE, Member, Roll, Unfinished};
 pub use recorder::QueryChange;
+pub use replica_records::ReplicaRecord;
 pub use replica_set::RecordedSet;
 pub use statistics::{ColumnStatistics, Statistics};
 pub use tables::{Table, TableDefinition, duplicate_table};
@@ -74,7 +74,7 @@ struct Shared {
     database: Database,
     tables: tables::Registry,
     manifests: manifests::Mirror,
-    stamps: Mutex<manifests::Stamps>,
+    commit_ids: Mutex<manifests::CommitIds>,
     views: Cached<Views>,
     users: Cached<Users>,
     replica_set: Cached<RecordedSet>,
@@ -97,7 +97,7 @@ impl Catalog {
             database,
             tables,
             manifests: Default::default(),
-            stamps: Mutex::default(),
+            commit_ids: Mutex::default(),
             views: views::cache(),
             users: Users::cache(),
             replica_set: replica_set::cache(),

@@ -26,7 +26,7 @@ pub(crate) use self::changes::{has_rows_since, mark_dropped, revise_in, save_wri
 pub(crate) use self::disks::check as check_disks;
 pub use self::disks::{Checked, disks_changed};
 pub use self::epochs::SignOfLife;
-pub(crate) use self::epochs::{Stamps, add_epochs, read_epochs};
+pub(crate) use self::epochs::{CommitIds, add_epochs, read_epochs};
 pub use self::kept::is_uncommitted;
 pub(crate) use self::kept::{begin_backup, end_backup};
 use crate::{Catalog, Row, Transaction, values};

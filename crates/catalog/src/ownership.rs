@@ -189,7 +189,7 @@ impl Catalog {
                 "INSERT INTO cluster SELECT $1 WHERE NOT EXISTS (SELECT 1 FROM cluster)",
                 &values![uuid::Uuid::new_v4().to_string()],
             )?;
-            crate::archive::make_key(db)?;
+            crate::replica_records::make_key(db)?;
             Ok(db.value("SELECT id FROM cluster", &[])?.unwrap_or_default())
         })
     }

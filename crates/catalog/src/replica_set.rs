@@ -30,7 +30,7 @@ impl Catalog {
     /// Commits `next`. Says whether it has: it does not if the set is no longer the `expected` one.
     pub fn change_replica_set(&self, expected: &RecordedSet, next: &ReplicaSet) -> Result<bool> {
         let overtaken = Error::new(SqlState::SERIALIZATION_FAILURE, "the replicas have changed");
-        let outcome = self.write_stamped(|db| match db.counter(VERSION)? == expected.version {
+        let outcome = self.commit_change(|db| match db.counter(VERSION)? == expected.version {
             true => save(db, next),
             false => Err(overtaken.clone()),
         });

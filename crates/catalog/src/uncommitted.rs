@@ -305,7 +305,7 @@ impl Catalog {
     pub fn commit(&self, commit: &Commit) -> Result<()> {
         let uncommitted = self.1.as_ref().ok_or_else(|| Error::internal("nothing is to commit"))?;
         let (uncommitted, database) = (uncommitted.lock(), self.database());
-        self.write_stamped(|db| self.save(db, &uncommitted, commit))?;
+        self.commit_change(|db| self.save(db, &uncommitted, commit))?;
         // The change stands. If it cannot be read back now, the next statement's refresh does so.
         if let Err(error) = self.0.tables.catch_up(database) {
             tracing::warn!(%error, "a change to a table could not be read back");

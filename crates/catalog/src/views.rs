@@ -85,7 +85,7 @@ impl Catalog {
     /// For a view that an earlier version made. Does nothing if it has changed since it was read.
     pub fn record_reads(&self, view: &View, query: &str, reads: &Reads) -> Result<()> {
         let (before, reads) = (encode_reads(&view.reads)?, encode_reads(reads)?);
-        self.write_stamped(|db| {
+        self.commit_change(|db| {
             let update =
                 "UPDATE views SET reads = $1, query = $5 WHERE name = $2 AND query = $3 AND reads = $4";
             db.execute(update, &values![reads, view.name, view.query, before, query])?;

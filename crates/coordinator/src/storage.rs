@@ -33,7 +33,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pivotwell_catalog::{ArchiveRecord, Catalog, SignOfLife, unproven};
+use pivotwell_catalog::{Catalog, ReplicaRecord, SignOfLife, unproven};
 use pivotwell_protocol::{EpochId, Result};
 use pivotwell_replication::{Activity, MOST_REPLICAS, Transfer};
 use pivotwell_transport::flight::Client;
@@ -74,7 +74,7 @@ struct Shared {
     findings: watch::Sender<(u64, Result<Finding>)>,
     proof_wanted: Notify,
     /// The last that was made for a commit. Held while another is.
-    last_record: Mutex<Option<Arc<ArchiveRecord>>>,
+    last_record: Mutex<Option<Arc<ReplicaRecord>>>,
     /// Bounds the snapshots in memory after an upgrade, whose first set has every disk.
     senders: Semaphore,
     /// The latest revision of its own that this coordinator has confirmed.

@@ -20,14 +20,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pivotwell_formats::storage::own_files::{ARCHIVE, WORKER};
+use pivotwell_formats::storage::own_files::{CATALOG_REPLICA, WORKER};
 use pivotwell_protocol::{
-    ArchivePiece, Bytes, DiskId, FileId, Health, Inventory, ReplicaStatus, Stamp,
+    Bytes, CommitId, DiskId, FileId, Health, Inventory, RecordPiece, ReplicaStatus,
 };
 use pivotwell_runtime::disk::{Disk, Kept};
 use tempfile::NamedTempFile;
 
-use crate::archive::ArchiveFile;
+use crate::catalog_replica::ReplicaFile;
 use crate::last_commit::LastCommit;
 use crate::seal::{Sealed, damaged, is_damage, pieces, read};
 
@@ -39,7 +39,7 @@ const EXTENSION: &str = ".parquet";
 
 pub struct Folder {
     pub disk: DiskId,
-    pub archive: ArchiveFile,
+    pub replica: ReplicaFile,
     path: PathBuf,
     budget: Arc<Disk>,
     /// Held while a file is given or loses its name, so that the two never disagree.
@@ -87,15 +87,15 @@ impl Folder {
         absent_is_fine(fs::remove_dir_all(path.join(DRAFTS)))?;
         // `rm -r DIR/*` spares it, and the worker may go on to another cluster.
         if WORKER.is_emptied(dir) {
-            absent_is_fine(fs::remove_file(dir.join(ARCHIVE)))?;
+            absent_is_fine(fs::remove_file(dir.join(CATALOG_REPLICA)))?;
         }
         let identity = absent_is_fine(fs::read(path.join(IDENTITY)))?;
         let identity = u64::from_str_radix(String::from_utf8_lossy(&identity).trim(), 16);
         let disk = DiskId(identity.unwrap_or_else(|_| rand::random()));
         let last_commit = Mutex::new(LastCommit::read(&path)?);
         let (copies, fence) = (Mutex::default(), rand::random::<u64>().into());
-        let archive = ArchiveFile::new(dir, budget.clone());
-        let folder = Self { disk, archive, path, budget, copies, last_commit, fence, _lock: lock };
+        let replica = ReplicaFile::new(dir, budget.clone());
+        let folder = Self { disk, replica, path, budget, copies, last_commit, fence, _lock: lock };
         folder.lay_out()?;
         // The worker's folder may be new as well. One that it cannot open, it has not made.
         let above = std::path::absolute(dir)?;
@@ -140,11 +140,11 @@ impl Folder {
         }
     }
 
-    pub fn remember(&self, commit: Stamp, replica_set: &[String]) -> io::Result<()> {
+    pub fn remember(&self, commit: CommitId, replica_set: &[String]) -> io::Result<()> {
         self.note_commit(commit, replica_set)?.sync_data()
     }
 
-    fn note_commit(&self, commit: Stamp, replica_set: &[String]) -> io::Result<File> {
+    fn note_commit(&self, commit: CommitId, replica_set: &[String]) -> io::Result<File> {
         if !self.path.join(IDENTITY).exists() {
             self.lay_out()?;
         }
@@ -154,20 +154,20 @@ impl Folder {
     pub fn describe_replica(&self) -> io::Result<ReplicaStatus> {
         self.check_id()?;
         // A replica that cannot be read is as good as none, and the copies still serve.
-        let replica = self.archive.look().unwrap_or_default();
+        let replica = self.replica.look().unwrap_or_default();
         Ok(self.last_commit.lock().describe(replica))
     }
 
-    pub fn extend_replica(&self, piece: ArchivePiece) -> io::Result<ReplicaStatus> {
+    pub fn extend_replica(&self, piece: RecordPiece) -> io::Result<ReplicaStatus> {
         self.check_id()?;
         let told = self.last_commit.lock().id();
         if piece.end.as_ref().zip(told).is_some_and(|(end, told)| !end.may_follow(told)) {
             return self.describe_replica();
         }
-        let replica = self.archive.extend(&piece)?;
+        let replica = self.replica.extend(&piece)?;
         if let Some(end) = piece.end.filter(|end| replica.head == Some(end.span.mark)) {
             // It shows the commit if the replica is damaged. The replica has been synced, so this need not be.
-            self.note_commit(end.span.mark.stamp, &end.replica_set)?;
+            self.note_commit(end.span.mark.commit, &end.replica_set)?;
         }
         Ok(self.last_commit.lock().describe(replica))
     }
@@ -433,19 +433,19 @@ mod tests {
     }
 
     #[test]
-    fn a_restart_keeps_the_id_and_the_latest_stamp_and_believes_no_copy() {
+    fn a_restart_keeps_the_id_and_the_last_commit_and_believes_no_copy() {
         let (dir, id) = (tempfile::tempdir().unwrap(), FileId::default());
         let before = open(dir.path());
         before.vouch_for(id, &before.admit(before.incoming().unwrap(), id).unwrap()).unwrap();
-        let stamp = |revision| Stamp { revision, epoch: EpochId(u64::MAX) };
-        [7, 3].into_iter().for_each(|revision| before.remember(stamp(revision), &[]).unwrap());
+        let commit = |revision| CommitId { revision, epoch: EpochId(u64::MAX) };
+        [7, 3].into_iter().for_each(|revision| before.remember(commit(revision), &[]).unwrap());
         let disk = before.disk;
         assert!(Folder::open(dir.path(), Disk::new(Bytes::mib(1))).is_err());
         drop(before);
 
         let after = open(dir.path());
         let found = after.inventory(false).unwrap();
-        assert_eq!((after.disk, found.replica.last_commit), (disk, Some(stamp(7))));
+        assert_eq!((after.disk, found.replica.last_commit), (disk, Some(commit(7))));
         assert_eq!(found.copies, [(id, Bytes(0), Health::Unverified)]);
     }
 }

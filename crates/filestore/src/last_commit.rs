@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use pivotwell_formats::storage::dated;
-use pivotwell_protocol::{EpochId, ReplicaStatus, Stamp};
+use pivotwell_protocol::{CommitId, EpochId, ReplicaStatus};
 
 use crate::folder::absent_is_fine;
 
@@ -20,7 +20,7 @@ const REPLICA_SET: &str = ".pivotwell-replica-set";
 
 pub struct LastCommit {
     folder: PathBuf,
-    id: Option<Stamp>,
+    id: Option<CommitId>,
     replica_set: Vec<String>,
     was_put_back: bool,
 }
@@ -36,7 +36,7 @@ impl LastCommit {
         let numbers = numbers.collect::<Result<Vec<_>, _>>().unwrap_or_default();
         let id = numbers
             .first_chunk()
-            .map(|&[revision, epoch]| Stamp { revision, epoch: EpochId(epoch) });
+            .map(|&[revision, epoch]| CommitId { revision, epoch: EpochId(epoch) });
         // Earlier versions wrote no time.
         let was_put_back = match numbers.get(2).copied().map(Duration::from_micros) {
             Some(written) => !dated::is_untouched(&folder.join(COMMIT_ID).metadata()?, written),
@@ -46,14 +46,14 @@ impl LastCommit {
         Ok(Self { folder: folder.to_owned(), id, replica_set, was_put_back })
     }
 
-    pub fn id(&self) -> Option<Stamp> {
+    pub fn id(&self) -> Option<CommitId> {
         self.id
     }
 
     /// Adds what it knows to the status of the disk's replica.
     pub fn describe(&self, replica: ReplicaStatus) -> ReplicaStatus {
         ReplicaStatus {
-            last_commit: replica.head.map(|head| head.stamp).max(self.id),
+            last_commit: replica.head.map(|head| head.commit).max(self.id),
             replica_set: self.replica_set.clone(),
             was_put_back: self.was_put_back,
             ..replica
@@ -61,7 +61,7 @@ impl LastCommit {
     }
 
     /// Keeps the later of the two commits. Returns the file, for a caller who needs it synced.
-    pub fn advance(&mut self, id: Stamp, replica_set: &[String]) -> io::Result<File> {
+    pub fn advance(&mut self, id: CommitId, replica_set: &[String]) -> io::Result<File> {
         if self.id.is_none_or(|own| own.revision <= id.revision) {
             if self.replica_set != replica_set {
                 fs::write(self.folder.join(REPLICA_SET), replica_set.join("\n"))?;
@@ -78,7 +78,7 @@ impl LastCommit {
         let line = |now: Duration| {
             // A file that has been put back must still look so after the next start.
             let written = if self.was_put_back { 0 } else { now.as_micros() };
-            let line = |id: Stamp| format!("{:016x} {} {written:016x}\n", id.revision, id.epoch);
+            let line = |id: CommitId| format!("{:016x} {} {written:016x}\n", id.revision, id.epoch);
             self.id.map(line).unwrap_or_default()
         };
         dated::write(&file, line).map(|()| file)
@@ -93,7 +93,8 @@ mod tests {
     fn a_file_that_is_put_back_shows_so_until_the_disk_is_told_again() {
         let dir = tempfile::tempdir().unwrap();
         let read = || LastCommit::read(dir.path()).unwrap();
-        let (id, set) = (Stamp { revision: 7, epoch: EpochId(u64::MAX) }, ["a".into(), "b".into()]);
+        let (id, set) =
+            (CommitId { revision: 7, epoch: EpochId(u64::MAX) }, ["a".into(), "b".into()]);
         read().advance(id, &set).unwrap();
         assert_eq!((read().id, read().replica_set), (Some(id), set.to_vec()));
 
@@ -111,7 +112,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         fs::write(dir.path().join(COMMIT_ID), "000000000000001f 00000000000000ff\n").unwrap();
         let last = LastCommit::read(dir.path()).unwrap();
-        assert_eq!(last.id, Some(Stamp { revision: 31, epoch: EpochId(255) }));
+        assert_eq!(last.id, Some(CommitId { revision: 31, epoch: EpochId(255) }));
         assert!(!last.was_put_back);
     }
 }

@@ -9,7 +9,7 @@
 //! It decides nothing. Which files a table has and where their copies belong is in the catalog, and
 //! a copy is deleted only when a coordinator says so.
 
-mod archive;
+mod catalog_replica;
 mod copying;
 mod folder;
 mod last_commit;

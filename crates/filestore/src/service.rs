@@ -54,10 +54,10 @@ impl FileService for FileStore {
             FileRequest::Remove { inventory, delete, set_aside } => self.reply(move |folder| {
                 folder.remove(inventory, &delete, &set_aside).map(|()| FileReply::Done)
             }),
-            FileRequest::ExtendArchive(piece) => {
+            FileRequest::ExtendReplica(piece) => {
                 self.reply(move |folder| folder.extend_replica(piece).map(FileReply::Replica))
             }
-            FileRequest::ReadArchive => with_end(self.clone().archived_bytes()),
+            FileRequest::ReadReplica => with_end(self.clone().replica_bytes()),
         }
     }
 }
@@ -71,9 +71,9 @@ impl FileStore {
         async move { last(store.on_disk(work).await.map_err(write_error)) }.into_stream().boxed()
     }
 
-    fn archived_bytes(self) -> impl Stream<Item = Result<Bytes>> {
+    fn replica_bytes(self) -> impl Stream<Item = Result<Bytes>> {
         let opening = async move {
-            let pieces = self.on_disk(|folder| Ok(folder.archive.pieces())).await?;
+            let pieces = self.on_disk(|folder| Ok(folder.replica.pieces())).await?;
             Ok(stream::iter(pieces).then(move |piece| {
                 let store = self.clone();
                 async move { store.on_disk(move |_| piece.read()).await }

@@ -58,12 +58,12 @@ pub struct FileId {
 /// No two commits share an id, even if the database has gone back between them: the commits of one
 /// `epoch` follow each other, and a coordinator that does not find its last one draws a new epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Stamp {
+pub struct CommitId {
     pub revision: u64,
     pub epoch: EpochId,
 }
 
-impl Stamp {
+impl CommitId {
     /// Whether a catalog that has the commits `latest` has this one.
     pub fn is_implied_by(self, latest: &[Self]) -> bool {
         latest.iter().any(|it| it.epoch == self.epoch && it.revision >= self.revision)
@@ -183,7 +183,7 @@ pub enum FileRequest {
     Lacks(Vec<FileId>),
     /// Remember this commit and the workers that keep the catalog's replicas, on disk, unless a later
     /// commit is remembered.
-    Remember { commit: Stamp, replica_set: Vec<String> },
+    Remember { commit: CommitId, replica_set: Vec<String> },
     /// If `fence`, no [`Self::Remove`] that rests on an earlier inventory is obeyed from now on.
     Inventory { fence: bool },
     /// `set_aside` are moved to a folder that only a person empties.
@@ -191,9 +191,9 @@ pub enum FileRequest {
     /// Answered with the disk's [`ReplicaStatus`].
     DescribeReplica,
     /// Answered with the status as it is afterwards, whether or not the record fitted.
-    ExtendArchive(ArchivePiece),
-    /// The bytes of the archive's records, oldest first.
-    ReadArchive,
+    ExtendReplica(RecordPiece),
+    /// The bytes of the replica's records, oldest first.
+    ReadReplica,
 }
 
 /// What a disk knows of the catalog. Every disk has a commit id, and a few have a replica: a snapshot,
@@ -201,39 +201,39 @@ pub enum FileRequest {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     /// The latest that it has been told of, or has in its replica.
-    pub last_commit: Option<Stamp>,
+    pub last_commit: Option<CommitId>,
     /// The workers that kept the replicas by then.
     pub replica_set: Vec<String>,
     /// Its folder has been put back from a copy since it was last told, so it may have forgotten more.
     pub was_put_back: bool,
     /// How far its replica goes without a gap.
-    pub head: Option<ArchiveMark>,
+    pub head: Option<ReplicaMark>,
     /// So many records follow its snapshot that a new one should take their place.
     pub is_long: bool,
 }
 
 /// A moment of the catalog, from which it can tell what has changed since.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ArchiveMark {
+pub struct ReplicaMark {
     /// The last commit by then.
-    pub stamp: Stamp,
+    pub commit: CommitId,
     /// Drawn anew when a catalog is accepted or recovered. Records of two lineages never join.
     pub lineage: u64,
     /// Of the tables, the views and the users.
     pub versions: [u64; 3],
 }
 
-/// What a record is for: it brings an archive that has got as far as the revision `since`, or
+/// What a record is for: it brings a replica that has got as far as the revision `since`, or
 /// further, up to `mark`. A snapshot is since 0.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ArchiveSpan {
+pub struct RecordSpan {
     pub since: u64,
-    pub mark: ArchiveMark,
+    pub mark: ReplicaMark,
 }
 
 /// The pieces of a record are sent in order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ArchivePiece {
+pub struct RecordPiece {
     /// Drawn at random for each sending of a record.
     pub upload: u64,
     pub offset: u64,
@@ -244,30 +244,30 @@ pub struct ArchivePiece {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RecordEnd {
-    pub span: ArchiveSpan,
+    pub span: RecordSpan,
     /// Commits that the sender's catalog has: the last of each epoch since the span began, and those
     /// that the disk last reported.
-    pub known: Vec<Stamp>,
+    pub known: Vec<CommitId>,
     pub replica_set: Vec<String>,
 }
 
 impl RecordEnd {
     /// Whether a disk that remembers `commit` may take the record. It must not if that would cover
     /// up a commit which the sender's catalog lacks.
-    pub fn may_follow(&self, commit: Stamp) -> bool {
-        commit.revision > self.span.mark.stamp.revision || commit.is_implied_by(&self.known)
+    pub fn may_follow(&self, commit: CommitId) -> bool {
+        commit.revision > self.span.mark.commit.revision || commit.is_implied_by(&self.known)
     }
 }
 
 impl ReplicaStatus {
     /// Whether its replica has the commit, given that the catalog has all of [`Self::commits`].
-    pub fn has(&self, commit: Stamp) -> bool {
-        self.head.is_some_and(|head| head.stamp.revision >= commit.revision)
+    pub fn has(&self, commit: CommitId) -> bool {
+        self.head.is_some_and(|head| head.commit.revision >= commit.revision)
     }
 
     /// All that it remembers, the latest first.
-    pub fn commits(&self) -> impl Iterator<Item = Stamp> + use<> {
-        self.last_commit.into_iter().chain(self.head.map(|head| head.stamp))
+    pub fn commits(&self) -> impl Iterator<Item = CommitId> + use<> {
+        self.last_commit.into_iter().chain(self.head.map(|head| head.commit))
     }
 }
 

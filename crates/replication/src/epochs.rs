@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pivotwell_protocol::{EpochId, FileId, ReplicaStatus, Stamp};
+use pivotwell_protocol::{CommitId, EpochId, FileId, ReplicaStatus};
 use serde::{Deserialize, Serialize};
 
 /// A catalog that is accepted goes on from this far ahead, beyond any revision that a disk remembers.
@@ -53,24 +53,25 @@ pub enum Fate {
 
 impl Epochs {
     /// The last commit.
-    pub fn stamp(&self) -> Option<Stamp> {
-        let stamps = self.0.iter().map(|(&epoch, it)| Stamp { revision: it.committed, epoch });
-        stamps.filter(|stamp| stamp.revision > 0).max()
+    pub fn last_commit(&self) -> Option<CommitId> {
+        let commit_ids =
+            self.0.iter().map(|(&epoch, it)| CommitId { revision: it.committed, epoch });
+        commit_ids.filter(|commit| commit.revision > 0).max()
     }
 
     /// Whether the catalog has this commit, or has been accepted without it. If not, it is older
     /// than the disk that remembers the commit, or is another cluster's.
-    pub fn know(&self, stamp: Stamp) -> bool {
-        stamp.revision == 0
+    pub fn know(&self, commit: CommitId) -> bool {
+        commit.revision == 0
             || self
                 .0
-                .get(&stamp.epoch)
-                .is_some_and(|it| it.doubted || it.committed >= stamp.revision)
-            || self.stamp().is_some_and(|last| has_leapt(stamp.revision, last.revision))
+                .get(&commit.epoch)
+                .is_some_and(|it| it.doubted || it.committed >= commit.revision)
+            || self.last_commit().is_some_and(|last| has_leapt(commit.revision, last.revision))
     }
 
     /// A commit that the disk remembers, and the catalog lacks.
-    pub fn first_unknown(&self, disk: &ReplicaStatus) -> Option<Stamp> {
+    pub fn first_unknown(&self, disk: &ReplicaStatus) -> Option<CommitId> {
         disk.commits().find(|&commit| !self.know(commit))
     }
 

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pivotwell_protocol::{Bytes, DiskId, EpochId, FileId, Health, Inventory, Rows, Stamp, WriteId};
+use pivotwell_protocol::{
+    Bytes, CommitId, DiskId, EpochId, FileId, Health, Inventory, Rows, WriteId,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -305,7 +307,7 @@ fn a_stray_file_is_deleted_only_if_its_write_is_known_to_have_ended() {
 fn a_catalog_knows_only_its_own_past_however_far_it_has_gone_on() {
     let mut epochs = epochs(Epoch { committed: 5, ..Epoch::default() });
     epochs.0.insert(EpochId(2), Epoch { committed: 90, ..Epoch::default() });
-    let knows = |revision, epoch| epochs.know(Stamp { revision, epoch: EpochId(epoch) });
+    let knows = |revision, epoch| epochs.know(CommitId { revision, epoch: EpochId(epoch) });
     assert_eq!([knows(5, 1), knows(6, 1), knows(1, 3)], [true, false, false]);
 }
 

@@ -60,7 +60,7 @@ pub struct Config {
     pub retention: Retention,
     /// Whether a table that queries find to be wrong is analyzed, unless it says otherwise.
     pub auto_analyze: bool,
-    /// Holds results until their clients have read them. Of all in it, only the last commit's stamp is kept.
+    /// Holds results until their clients have read them. Of all in it, only the last commit's id is kept.
     pub dir: PathBuf,
     /// A `postgres://` URL, or the path of a SQLite file.
     pub catalog: String,
@@ -90,7 +90,7 @@ async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result<()>
     let logins = Logins::new(catalog.clone());
     logins.prepare(&config.listeners, &[config.sql, config.flight, config.http]).await?;
     let id = catalog.join(config.member())?;
-    // Before it has an epoch. The catalog may be old, and a stamp would part it from its archives.
+    // Before it has an epoch. The catalog may be old, and a commit id would part it from its replicas.
     if let Err(error) = session::upgrade_views(&catalog).await {
         tracing::warn!(%error, "cannot upgrade the views of an earlier version");
     }

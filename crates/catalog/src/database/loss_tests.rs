@@ -48,7 +48,7 @@ fn a_commit_that_is_lost_is_not_implied_by_a_later_one_of_its_process() {
     on_each_backend(|location| {
         let (catalog, epoch) = (Catalog::open(location).unwrap(), EpochId(1));
         catalog.open_epoch(epoch).unwrap();
-        let commit = || catalog.write_stamped(|_| Ok(())).map(|()| catalog.last_stamp().unwrap());
+        let commit = || catalog.commit_change(|_| Ok(())).map(|()| catalog.last_commit().unwrap());
         let (kept, lost) = (commit().unwrap(), commit().unwrap());
         let sql = "UPDATE epochs SET committed = $1";
         catalog
@@ -64,7 +64,7 @@ fn a_commit_that_is_lost_is_not_implied_by_a_later_one_of_its_process() {
 fn nothing_commits_in_a_period_that_has_no_proof() {
     on_each_backend(|location| {
         let catalog = Catalog::open(location).unwrap();
-        let commit = || catalog.write_stamped(|_| Ok(()));
+        let commit = || catalog.commit_change(|_| Ok(()));
         catalog.require_proof();
         let first = catalog.period();
         assert_eq!(commit(), Err(unproven()));

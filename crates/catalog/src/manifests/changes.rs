@@ -102,7 +102,7 @@ impl Catalog {
 
     /// Notes the stored tables that an earlier version has dropped or replaced. A commit notes its own.
     pub fn note_dropped(&self, epoch: EpochId) -> Result<()> {
-        self.write_stamped(|db| mark_dropped(db, revise_in(db, epoch)?))
+        self.commit_change(|db| mark_dropped(db, revise_in(db, epoch)?))
     }
 
     /// For a change that is safe to repeat.

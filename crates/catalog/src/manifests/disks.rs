@@ -84,7 +84,7 @@ impl Catalog {
 
     /// Of every disk that the worker has had. Says whether there is any.
     pub fn set_retiring(&self, worker: &str, retiring: bool) -> Result<bool> {
-        self.write_stamped(|db| {
+        self.commit_change(|db| {
             let sql = "UPDATE disks SET retiring = $1, changed = $2 WHERE name = $3";
             Ok(db.execute(sql, &values![retiring, db.advance(REVISION, 1)?, worker])? > 0)
         })

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use pivotwell_protocol::{EpochId, Error, Holder, Result, Stamp};
+use pivotwell_protocol::{CommitId, EpochId, Error, Holder, Result};
 use pivotwell_replication::{Activity, Epoch, Epochs, LEAP, Replica};
 
 use super::disks::note_present;
 use super::{REVISION, decode, encode};
-use crate::archive::begin_lineage;
 use crate::database::{SYNCS, repeated, unproven};
 use crate::history::forget_running_queries;
+use crate::replica_records::begin_lineage;
 use crate::{Catalog, Durability, Transaction, replica_set, values};
 
 /// When a coordinator last reported, and last renewed its lease.
@@ -26,11 +26,11 @@ pub struct SignOfLife {
 
 /// The ids of this process's commits.
 #[derive(Default)]
-pub(crate) struct Stamps {
+pub(crate) struct CommitIds {
     /// The last that it has tried to commit, or revision 0 of a new epoch. `None` if it has no epoch.
-    tried: Option<Stamp>,
+    tried: Option<CommitId>,
     /// The last that is known to have committed.
-    last: Option<Stamp>,
+    last: Option<CommitId>,
 }
 
 impl Catalog {
@@ -42,39 +42,39 @@ impl Catalog {
                 "INSERT INTO epochs VALUES ($1, 0, now_micros(), 0, 0, $2) ON CONFLICT DO NOTHING";
             db.execute(sql, &values![epoch.0 as i64, activity]).map(drop)
         })?;
-        self.0.stamps.lock().tried = Some(Stamp { revision: 0, epoch });
+        self.0.commit_ids.lock().tried = Some(CommitId { revision: 0, epoch });
         Ok(())
     }
 
     /// Commits a change that a client will be told of, with a commit id that an older catalog lacks.
     /// It is refused in a catalog that may be stale, which could then no longer be recovered.
-    pub(crate) fn write_stamped<T>(&self, change: impl Fn(&Transaction) -> Result<T>) -> Result<T> {
+    pub(crate) fn commit_change<T>(&self, change: impl Fn(&Transaction) -> Result<T>) -> Result<T> {
         self.write_with_commit_id(|db| {
             self.proven_period().ok_or_else(unproven).and_then(|_| change(db))
         })
     }
 
     fn write_with_commit_id<T>(&self, change: impl Fn(&Transaction) -> Result<T>) -> Result<T> {
-        let has_committed = |db: &Transaction, (_, stamp): &(T, Option<Stamp>)| {
-            let stamp = stamp.ok_or_else(|| Error::internal("it has left no commit id"))?;
+        let has_committed = |db: &Transaction, (_, commit): &(T, Option<CommitId>)| {
+            let commit = commit.ok_or_else(|| Error::internal("it has left no commit id"))?;
             let sql = "SELECT committed FROM epochs WHERE id = $1";
-            Ok(db.value(sql, &values![stamp.epoch.0 as i64])? >= Some(stamp.revision))
+            Ok(db.value(sql, &values![commit.epoch.0 as i64])? >= Some(commit.revision))
         };
         let write = |db: &Transaction| Ok((change(db)?, self.add_commit_id(db)?));
-        let (value, stamp) = self.database().write_for_certain(write, has_committed)?;
-        let mut stamps = self.0.stamps.lock();
-        stamps.last = stamps.last.max(stamp);
+        let (value, commit) = self.database().write_for_certain(write, has_committed)?;
+        let mut commit_ids = self.0.commit_ids.lock();
+        commit_ids.last = commit_ids.last.max(commit);
         Ok(value)
     }
 
     /// An epoch's ids go on only from the last that was tried. That one may have reached a disk before
     /// the database lost it, and a later id of its epoch would claim that the catalog has it.
-    fn add_commit_id(&self, db: &Transaction) -> Result<Option<Stamp>> {
-        let Some(tried) = self.0.stamps.lock().tried else {
+    fn add_commit_id(&self, db: &Transaction) -> Result<Option<CommitId>> {
+        let Some(tried) = self.0.commit_ids.lock().tried else {
             // Without an id, a replica could not tell a catalog that lacks this change.
             return begin_lineage(db).map(|()| None);
         };
-        let mut id = Stamp { revision: db.advance(REVISION, 1)?, epoch: tried.epoch };
+        let mut id = CommitId { revision: db.advance(REVISION, 1)?, epoch: tried.epoch };
         let sql =
             "UPDATE epochs SET committed = $1 WHERE id = $2 AND committed = $3 AND doubted = 0";
         if db.execute(sql, &values![id.revision, id.epoch.0 as i64, tried.revision])? == 0 {
@@ -82,18 +82,18 @@ impl Catalog {
             let epoch = Epoch { committed: id.revision, ..Epoch::default() };
             add_epochs(db, &Epochs([(id.epoch, epoch)].into()))?;
         }
-        self.0.stamps.lock().tried = Some(id);
+        self.0.commit_ids.lock().tried = Some(id);
         Ok(Some(id))
     }
 
     /// Of this process's last change to a table, a view or a user.
-    pub fn last_stamp(&self) -> Option<Stamp> {
-        self.0.stamps.lock().last
+    pub fn last_commit(&self) -> Option<CommitId> {
+        self.0.commit_ids.lock().last
     }
 
     /// Whether it has this commit, or has been accepted without it.
-    pub fn accounts_for(&self, stamp: Stamp) -> Result<bool> {
-        self.database().read(|db| Ok(read_epochs(db)?.know(stamp)))
+    pub fn accounts_for(&self, commit: CommitId) -> Result<bool> {
+        self.database().read(|db| Ok(read_epochs(db)?.know(commit)))
     }
 
     /// Says whether the epoch is still open.
@@ -136,7 +136,7 @@ impl Catalog {
     pub fn accept_as_latest(
         &self,
         own: EpochId,
-        ahead: &[Stamp],
+        ahead: &[CommitId],
         heard: &[Arc<Holder>],
     ) -> Result<()> {
         let no_activity = encode(&Activity::default())?;
@@ -144,11 +144,11 @@ impl Catalog {
         self.write_with_commit_id(|db| {
             db.execute_each(
                 "INSERT INTO epochs VALUES ($1, 0, 0, 1, 1, $2) ON CONFLICT (id) DO NOTHING",
-                ahead.iter().map(|stamp| values![stamp.epoch.0 as i64, no_activity]),
+                ahead.iter().map(|commit| values![commit.epoch.0 as i64, no_activity]),
             )?;
             let sql = "UPDATE epochs SET closed = 1, doubted = 1 WHERE id <> $1";
             db.execute(sql, &values![own.0 as i64])?;
-            let latest = ahead.iter().map(|stamp| stamp.revision).max().unwrap_or(0);
+            let latest = ahead.iter().map(|commit| commit.revision).max().unwrap_or(0);
             let leapt =
                 db.advance(REVISION, latest.saturating_sub(db.counter(REVISION)?) + LEAP)?;
             note_present(db, heard, leapt)?;

@@ -124,7 +124,7 @@ fn a_backup_keeps_its_files_through_a_merge_and_restores_into_either_database() 
         restore(&backup, location).unwrap();
         let restored = Catalog::open(location).unwrap();
         assert_eq!((parts(&restored)[0].clone(), restored.tables()), (vec![1, 2], vec![table]));
-        let latest = catalog.epochs().unwrap().stamp().unwrap();
+        let latest = catalog.epochs().unwrap().last_commit().unwrap();
         assert!(!restored.epochs().unwrap().know(latest));
         assert!(restore(&backup, location).is_err());
         back_up(location, &backup).unwrap();

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
-use pivotwell_catalog::{ArchiveRecord, RecordedSet, unproven};
+use pivotwell_catalog::{RecordedSet, ReplicaRecord, unproven};
 use pivotwell_protocol::{
-    ArchivePiece, Error, FileReply, FileRequest, Holder, RecordEnd, ReplicaStatus, Result,
-    SqlState, Stamp,
+    CommitId, Error, FileReply, FileRequest, Holder, RecordEnd, RecordPiece, ReplicaStatus, Result,
+    SqlState,
 };
 use pivotwell_replication::{ReplicaSet, has_leapt};
 
@@ -73,7 +73,7 @@ impl Storage {
     /// Returns once no catalog can be proven current that lacks what this coordinator has changed.
     pub async fn confirm_changes(&self) -> Result<()> {
         let confirmed = *self.0.confirmed.lock();
-        let last = self.0.catalog.last_stamp();
+        let last = self.0.catalog.last_commit();
         let Some(commit) = last.filter(|it| it.revision > confirmed) else { return Ok(()) };
         let mut cause = None;
         let confirming = async {
@@ -106,7 +106,7 @@ impl Storage {
     }
 
     /// Returns the set of which a quorum has the commit, if one has.
-    async fn try_to_confirm(&self, commit: Stamp) -> Result<Option<Arc<RecordedSet>>> {
+    async fn try_to_confirm(&self, commit: CommitId) -> Result<Option<Arc<RecordedSet>>> {
         let set = self.replica_set().await?;
         if clock::timeout(FOR_ONE_TRY, self.replicate(commit, &set)).await != Some(true) {
             return self.blocking(|it| it.0.catalog.refresh().map(|()| None)).await;
@@ -141,14 +141,14 @@ impl Storage {
             )
     }
 
-    pub(super) fn is_on_a_quorum(&self, commit: Stamp, set: &ReplicaSet) -> bool {
+    pub(super) fn is_on_a_quorum(&self, commit: CommitId, set: &ReplicaSet) -> bool {
         let disk_registry = self.0.disk_registry.borrow();
         set.is_quorum(|worker| disk_registry.disk_of(worker).is_some_and(|it| it.has(commit)))
     }
 
     /// Sends the commit to the replicas that serve. Returns true as soon as a quorum has it, and
     /// false once none is left to wait for.
-    pub(super) async fn replicate(&self, commit: Stamp, set: &ReplicaSet) -> bool {
+    pub(super) async fn replicate(&self, commit: CommitId, set: &ReplicaSet) -> bool {
         let mut sending = self.send_to(set.workers(), commit);
         while !self.is_on_a_quorum(commit, set) {
             if sending.next().await.is_none() {
@@ -162,7 +162,7 @@ impl Storage {
     pub(super) fn send_to<'a>(
         &self,
         workers: impl Iterator<Item = &'a str>,
-        commit: Stamp,
+        commit: CommitId,
     ) -> FuturesUnordered<futures::future::BoxFuture<'static, ()>> {
         let disk_registry = self.0.disk_registry.borrow();
         let members = workers.unique().filter_map(|worker| disk_registry.disk_of(worker));
@@ -172,7 +172,7 @@ impl Storage {
             .collect()
     }
 
-    async fn bring_up_to(self, member: Member, commit: Stamp) {
+    async fn bring_up_to(self, member: Member, commit: CommitId) {
         let (holder, mut disk_registry) = (&member.holder, self.0.disk_registry.subscribe());
         let sending = async {
             let _in_turn = (member.sending.lock().await, self.0.senders.acquire().await);
@@ -210,19 +210,19 @@ impl Storage {
     fn record_for(
         &self,
         disk: &ReplicaStatus,
-        commit: Stamp,
+        commit: CommitId,
         may_reuse: bool,
-    ) -> Result<Arc<ArchiveRecord>> {
+    ) -> Result<Arc<ReplicaRecord>> {
         let catalog = &self.0.catalog;
-        let make = || catalog.while_proven(|| catalog.archive_record(disk.head)).map(Arc::new);
+        let make = || catalog.while_proven(|| catalog.replica_record(disk.head)).map(Arc::new);
         let Some(head) = disk.head.filter(|_| may_reuse && !disk.was_put_back) else {
             return make();
         };
         let mut last = self.0.last_record.lock();
-        let fits = |it: &&Arc<ArchiveRecord>| {
+        let fits = |it: &&Arc<ReplicaRecord>| {
             it.span.mark.lineage == head.lineage
-                && it.span.since <= head.stamp.revision
-                && it.span.mark.stamp.revision >= commit.revision
+                && it.span.since <= head.commit.revision
+                && it.span.mark.commit.revision >= commit.revision
         };
         let record = last.as_ref().filter(fits).cloned().map_or_else(make, Ok)?;
         *last = Some(record.clone()).filter(|it| it.span.since > 0);
@@ -232,7 +232,7 @@ impl Storage {
     /// Replaces the records of a replica that has many by one snapshot.
     pub(super) async fn shorten_replica(&self, member: &Member) -> Result<()> {
         let snapshot =
-            self.blocking(|it| it.0.catalog.while_proven(|| it.0.catalog.archive_record(None)));
+            self.blocking(|it| it.0.catalog.while_proven(|| it.0.catalog.replica_record(None)));
         self.send_record(&member.holder, &member.replica, &snapshot.await?).await
     }
 
@@ -241,7 +241,7 @@ impl Storage {
         &self,
         holder: &Holder,
         before: &ReplicaStatus,
-        record: &ArchiveRecord,
+        record: &ReplicaRecord,
     ) -> Result<()> {
         let end = RecordEnd {
             span: record.span,
@@ -274,8 +274,8 @@ impl Storage {
         let (upload, mut offset, mut status) = (rand::random(), 0, ReplicaStatus::default());
         for bytes in record.chunks(PIECE_BYTES) {
             let end = (offset + bytes.len() == record.len()).then(|| end.clone());
-            let piece = ArchivePiece { upload, offset: offset as u64, bytes: bytes.into(), end };
-            match self.0.workers.ask(holder, FileRequest::ExtendArchive(piece)).await? {
+            let piece = RecordPiece { upload, offset: offset as u64, bytes: bytes.into(), end };
+            match self.0.workers.ask(holder, FileRequest::ExtendReplica(piece)).await? {
                 FileReply::Replica(now) => (status, offset) = (now, offset + bytes.len()),
                 _ => return Err(Error::internal("a disk did not describe its replica")),
             }

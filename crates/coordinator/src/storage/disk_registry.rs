@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pivotwell_catalog::Catalog;
-use pivotwell_protocol::{Bytes, DiskId, Holder, Mount, ReplicaStatus, Result, Stamp};
+use pivotwell_protocol::{Bytes, CommitId, DiskId, Holder, Mount, ReplicaStatus, Result};
 use pivotwell_replication::ReplicaSet;
 use pivotwell_sql::system::{WorkerRow, WorkerState};
 
@@ -43,7 +43,7 @@ pub(super) struct Member {
     /// The catalog lists no copy that was missing when this run of its worker began.
     pub reconciled: bool,
     /// It remembers this commit, and the catalog does not.
-    pub ahead: Option<Stamp>,
+    pub ahead: Option<CommitId>,
     /// What it knew of the catalog when it last said so.
     pub replica: ReplicaStatus,
     /// The catalog replica that it is, if its worker has another name now and no worker has that one.
@@ -66,7 +66,7 @@ pub(super) struct Member {
 }
 
 impl DiskRegistry {
-    pub fn ahead(&self) -> impl Iterator<Item = (&Holder, Stamp)> {
+    pub fn ahead(&self) -> impl Iterator<Item = (&Holder, CommitId)> {
         self.members.values().filter_map(|member| Some((&*member.holder, member.ahead?)))
     }
 
@@ -166,7 +166,7 @@ impl Member {
     }
 
     /// Whether its replica of the catalog has the commit.
-    pub fn has(&self, commit: Stamp) -> bool {
+    pub fn has(&self, commit: CommitId) -> bool {
         self.ahead.is_none() && self.replica.has(commit)
     }
 
@@ -179,7 +179,7 @@ impl Member {
     }
 
     /// `ahead` is a commit that it remembers and the catalog lacks, if there is any.
-    pub fn note_ahead(&mut self, ahead: Option<Stamp>, catalog: &Catalog) {
+    pub fn note_ahead(&mut self, ahead: Option<CommitId>, catalog: &Catalog) {
         if ahead.is_some() && self.ahead.is_none() {
             tracing::error!(
                 worker = self.holder.name,

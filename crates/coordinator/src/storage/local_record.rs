@@ -12,7 +12,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use parking_lot::Mutex;
 use pivotwell_catalog::Catalog;
 use pivotwell_formats::storage::dated;
-use pivotwell_protocol::{EpochId, Result, Stamp};
+use pivotwell_protocol::{CommitId, EpochId, Result};
 use pivotwell_replication::{Epochs, LocalRecord};
 
 const NAME: &str = "stamp";
@@ -33,7 +33,7 @@ pub(super) struct LocalRecordFile {
 
 #[derive(Clone, Copy, PartialEq)]
 struct Line {
-    commit: Stamp,
+    commit: CommitId,
     is_shared: bool,
     is_suspect: bool,
 }
@@ -47,11 +47,11 @@ impl LocalRecordFile {
     }
 
     /// It must be taken before the `epochs` that it is [compared with](Self::compare) are read.
-    pub fn commit(&self) -> Option<Stamp> {
+    pub fn commit(&self) -> Option<CommitId> {
         self.line.lock().map(|line| line.commit)
     }
 
-    pub fn compare(&self, commit: Option<Stamp>, epochs: &Epochs) -> LocalRecord {
+    pub fn compare(&self, commit: Option<CommitId>, epochs: &Epochs) -> LocalRecord {
         match *self.line.lock() {
             _ if commit.is_some_and(|it| !epochs.know(it)) => LocalRecord::Ahead,
             Some(line) if line.is_suspect => LocalRecord::Suspect,
@@ -61,12 +61,12 @@ impl LocalRecordFile {
     }
 
     /// Whether [`Self::advance`] would write.
-    pub fn lacks(&self, commit: Stamp) -> bool {
+    pub fn lacks(&self, commit: CommitId) -> bool {
         self.line_with(commit).is_some()
     }
 
     /// Keeps the later of the two commits. The catalog must be proven current, and have it durably.
-    pub fn advance(&self, commit: Stamp) -> io::Result<()> {
+    pub fn advance(&self, commit: CommitId) -> io::Result<()> {
         let _in_turn = self.writing.lock();
         let Some(line) = self.line_with(commit) else { return Ok(()) };
         let written = self.write(line);
@@ -79,7 +79,7 @@ impl LocalRecordFile {
     }
 
     /// `None` if the file says as much.
-    fn line_with(&self, commit: Stamp) -> Option<Line> {
+    fn line_with(&self, commit: CommitId) -> Option<Line> {
         let old = *self.line.lock();
         let new = Line {
             commit: old
@@ -96,7 +96,7 @@ impl LocalRecordFile {
         let mut options = File::options();
         let file = options.write(true).create(true).truncate(false).mode(0o600).open(&self.path)?;
         let (born, shared) = (birth(&self.path), if is_shared { SHARED } else { "" });
-        let (Self { cluster, boot, .. }, Stamp { revision, epoch }) = (self, commit);
+        let (Self { cluster, boot, .. }, CommitId { revision, epoch }) = (self, commit);
         dated::write(&file, |now| {
             let written = now.as_micros();
             format!("{revision:016x} {epoch} {cluster} {born} {boot:36} {written} {shared:6}\n")
@@ -110,7 +110,7 @@ impl Line {
         let (text, file) = (std::fs::read_to_string(path).ok()?, path.metadata().ok()?);
         let mut words = text.split_whitespace();
         let mut number = || u64::from_str_radix(words.next()?, 16).ok();
-        let commit = Stamp { revision: number()?, epoch: EpochId(number()?) };
+        let commit = CommitId { revision: number()?, epoch: EpochId(number()?) };
         words.next().filter(|own| *own == cluster)?;
         let is_in_place = words.next()? == birth(path) && words.next() == Some(boot);
         let written = words.next().and_then(|it| it.parse().ok()).map(Duration::from_micros);

@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use pivotwell_catalog::{Period, unproven};
 use pivotwell_protocol::{
-    DiskId, Error, FileReply, FileRequest, ReplicaStatus, Result, SqlState, Stamp,
+    CommitId, DiskId, Error, FileReply, FileRequest, ReplicaStatus, Result, SqlState,
 };
 use pivotwell_replication::{Evidence, Report, Verdict, judge};
 
@@ -236,7 +236,8 @@ impl Storage {
             has_stored_tables: manifests.tables.values().any(|it| it.dropped.is_none()),
             has_waited: are_all && self.0.started.elapsed() > FOR_ALL_DISKS,
         });
-        let is_overtaken = verdict == Verdict::Current && !self.believe(period, epochs.stamp())?;
+        let is_overtaken =
+            verdict == Verdict::Current && !self.believe(period, epochs.last_commit())?;
         let ahead = members.values().filter(|it| it.ahead.is_some());
         let named = ahead.flat_map(|it| &it.replica.replica_set).map(String::as_str);
         let has_joined = |name: &str| members.values().any(|it| it.live && it.holder.name == name);
@@ -248,7 +249,7 @@ impl Storage {
     }
 
     /// Says whether `period` still lasts, and so has its proof now.
-    pub(super) fn believe(&self, period: Period, last: Option<Stamp>) -> Result<bool> {
+    pub(super) fn believe(&self, period: Period, last: Option<CommitId>) -> Result<bool> {
         let catalog = &self.0.catalog;
         // If another coordinator has accepted or recovered the catalog, that has closed this one's epoch.
         self.report()?;
@@ -262,9 +263,9 @@ impl Storage {
     }
 
     /// Brings the local record up to the proven catalog's last commit, which may be another's.
-    pub(super) fn record_locally(&self, last: Option<Stamp>) -> Result<()> {
+    pub(super) fn record_locally(&self, last: Option<CommitId>) -> Result<()> {
         let (catalog, local) = (&self.0.catalog, &self.0.local_record);
-        let last = last.unwrap_or(Stamp { revision: 0, epoch: self.epoch() });
+        let last = last.unwrap_or(CommitId { revision: 0, epoch: self.epoch() });
         if local.lacks(last) {
             catalog.make_durable()?;
             if let Err(cause) = local.advance(last) {
@@ -275,7 +276,7 @@ impl Storage {
     }
 
     /// `ahead` is a commit that the disk remembers and the catalog lacks, if there is any.
-    pub(super) fn note_ahead(&self, disk: DiskId, ahead: Option<Stamp>) {
+    pub(super) fn note_ahead(&self, disk: DiskId, ahead: Option<CommitId>) {
         self.0.disk_registry.send_modify(|disk_registry| {
             let member = disk_registry.members.entry(disk);
             member.and_modify(|it| it.note_ahead(ahead, &self.0.catalog));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use itertools::Itertools;
-use pivotwell_protocol::{FileRequest, Holder, Result, SqlState, Stamp};
+use pivotwell_protocol::{CommitId, FileRequest, Holder, Result, SqlState};
 use pivotwell_replication::{Replica, Verdict};
 
 use super::disk_registry::{DiskRegistry, Member};
@@ -46,7 +46,7 @@ impl Storage {
             &ahead,
             &Vec::from_iter(heard.map(|it| it.holder)),
         )?;
-        self.believe(period, catalog.epochs()?.stamp()).map(drop)
+        self.believe(period, catalog.epochs()?.last_commit()).map(drop)
     }
 
     async fn give_up_absent_replicas(&self) -> Result<()> {
@@ -119,20 +119,20 @@ impl Storage {
     }
 
     /// The last commit in each live worker's replica, the latest first.
-    fn replica_heads(&self) -> Vec<(Stamp, Arc<Holder>)> {
+    fn replica_heads(&self) -> Vec<(CommitId, Arc<Holder>)> {
         let disk_registry = self.0.disk_registry.borrow();
         let live = disk_registry.members.values().filter(|it| it.live);
-        let heads = live.filter_map(|it| Some((it.replica.head?.stamp, it.holder.clone())));
+        let heads = live.filter_map(|it| Some((it.replica.head?.commit, it.holder.clone())));
         heads.sorted_by_key(|(commit, _)| Reverse(*commit)).collect()
     }
 
     /// Gives the catalog the first replica that it can read. Says whether that had any news for it.
-    async fn restore_from_replicas(&self, heads: &[(Stamp, Arc<Holder>)]) -> Result<bool> {
+    async fn restore_from_replicas(&self, heads: &[(CommitId, Arc<Holder>)]) -> Result<bool> {
         let mut failure = None;
         let epochs = self.blocking(|it| it.0.catalog.epochs()).await?;
         for (_, holder) in heads.iter().filter(|(commit, _)| !epochs.know(*commit)) {
             let recovering = async {
-                let pieces = self.0.workers.read(holder, FileRequest::ReadArchive);
+                let pieces = self.0.workers.read(holder, FileRequest::ReadReplica);
                 let records = pieces.map_ok(Vec::from).try_concat().await?;
                 self.blocking(|storage| storage.0.catalog.recover(records)).await
             };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use itertools::Itertools;
-use pivotwell_protocol::{Result, Stamp};
+use pivotwell_protocol::{CommitId, Result};
 use pivotwell_replication::{Availability, Candidate, Replica, ReplicaSet};
 
 use super::Storage;
@@ -68,7 +68,7 @@ impl Storage {
                 let catalog = &storage.0.catalog;
                 catalog.while_proven(|| {
                     catalog.refresh()?;
-                    Ok((catalog.replica_set()?, catalog.epochs()?.stamp()))
+                    Ok((catalog.replica_set()?, catalog.epochs()?.last_commit()))
                 })
             });
             let (set, last) = reading.await?;
@@ -106,7 +106,7 @@ impl Storage {
     }
 
     /// All workers that have joined, and the members of `set` that are overdue without having done so.
-    fn candidates(&self, set: &ReplicaSet, last: Option<Stamp>) -> Vec<Candidate> {
+    fn candidates(&self, set: &ReplicaSet, last: Option<CommitId>) -> Vec<Candidate> {
         let (is_keeper, leaving) = (self.is_keeper(), self.0.driver.leaving_workers());
         let disk_registry = self.0.disk_registry.borrow();
         let availability = |it: &Member| {

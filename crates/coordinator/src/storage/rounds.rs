@@ -16,8 +16,8 @@ use futures::future::{OptionFuture, join_all};
 use itertools::Itertools;
 use pivotwell_catalog::{Entry, Manifests, Period, Relisting, is_uncommitted};
 use pivotwell_protocol::{
-    DiskId, Error, File, FileId, FileReply, FileRequest, Holder, Inventory, Result, SqlState,
-    Stamp, Urgency,
+    CommitId, DiskId, Error, File, FileId, FileReply, FileRequest, Holder, Inventory, Result,
+    SqlState, Urgency,
 };
 use pivotwell_replication::{
     DiskState, Epochs, Fate, FileState, Plan, Presence, ReplicaSet, Survey, Transfer,
@@ -64,7 +64,7 @@ struct Asked {
 /// What is left to do once the catalog has been changed.
 #[derive(Default)]
 struct Errands {
-    stamp: Option<Stamp>,
+    commit: Option<CommitId>,
     calls: BTreeMap<DiskId, Call>,
     transfers: Vec<(Transfer, Arc<Holder>, Arc<File>)>,
     /// The next round will have more to do.
@@ -132,7 +132,7 @@ impl Storage {
             unanswered,
         };
         let began = Instant::now();
-        let Errands { stamp, calls, transfers, more } =
+        let Errands { commit, calls, transfers, more } =
             self.blocking(|it| it.decide(asked)).await?;
         let cost = began.elapsed();
         if !calls.is_empty() {
@@ -141,9 +141,9 @@ impl Storage {
             let replicating = async |commit| {
                 clock::timeout(FOR_A_SLOW_DISK, self.replicate(commit, &set)).await == Some(true)
             };
-            if stamp.is_none() || OptionFuture::from(stamp.map(replicating)).await == Some(true) {
+            if commit.is_none() || OptionFuture::from(commit.map(replicating)).await == Some(true) {
                 let replica_set = set.workers().unique().map_into().collect();
-                let remember = stamp.map(|commit| FileRequest::Remember { commit, replica_set });
+                let remember = commit.map(|commit| FileRequest::Remember { commit, replica_set });
                 join_all(calls.into_values().map(|call| self.make_call(call, &remember))).await;
             }
         }
@@ -229,7 +229,7 @@ impl Storage {
                 let same_run = asked.members.get(disk).is_some_and(|it| it.run == member.run);
                 let Some(inventory) = asked.inventories.get(disk).filter(|_| same_run) else {
                     member.missed_since.get_or_insert_with(Instant::now);
-                    member.ahead.take_if(|stamp| epochs.know(*stamp));
+                    member.ahead.take_if(|commit| epochs.know(*commit));
                     let before = asked.members.get(disk);
                     let stayed = before.is_some_and(|it| it.live && it.changes == member.changes);
                     let missed = asked.unreadable.contains(disk) || asked.unanswered.contains(disk);
@@ -456,14 +456,14 @@ impl Asked {
 
 impl Errands {
     fn of_calls(asked: &Asked, epochs: &Epochs) -> Self {
-        let stamp = epochs.stamp();
+        let commit = epochs.last_commit();
         let calls = asked.inventories.iter().map(|(&disk, inventory)| {
             let (holder, known) = (asked.members[&disk].holder.clone(), &inventory.replica);
-            let is_behind = known.last_commit < stamp || known.was_put_back;
+            let is_behind = known.last_commit < commit || known.was_put_back;
             let (delete, set_aside) = Default::default();
             (disk, Call { holder, inventory: inventory.serial, is_behind, delete, set_aside })
         });
-        Self { stamp, calls: calls.collect(), ..Self::default() }
+        Self { commit, calls: calls.collect(), ..Self::default() }
     }
 
     fn add_removals(&mut self, plan: &Plan, epochs: &Epochs) {

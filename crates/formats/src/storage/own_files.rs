@@ -30,13 +30,21 @@ pub struct Owner {
     notes: &'static [&'static str],
 }
 
-/// A worker's archive of the catalog, and the next while that is written.
-pub const ARCHIVE: &str = ".pivotwell-archive";
-pub const ARCHIVE_DRAFT: &str = ".pivotwell-archive.new";
+/// A worker's replica of the catalog, and the next while that is written.
+pub const CATALOG_REPLICA: &str = ".pivotwell-archive";
+pub const CATALOG_REPLICA_DRAFT: &str = ".pivotwell-archive.new";
 
 pub const WORKER: Owner = Owner {
     mark: ".pivotwell-worker",
-    names: &["tables", "outputs", "spills", "cluster", "cluster.new", ARCHIVE, ARCHIVE_DRAFT],
+    names: &[
+        "tables",
+        "outputs",
+        "spills",
+        "cluster",
+        "cluster.new",
+        CATALOG_REPLICA,
+        CATALOG_REPLICA_DRAFT,
+    ],
     scratch: &["outputs", "spills", "tables/drafts"],
     notes: &["cluster", "cluster.new", "tables/disk", "tables/stamp"],
 };

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use pivotwell_protocol::{ArchiveSpan, EpochId, RecordEnd, ReplicaStatus, Stamp};
+use pivotwell_protocol::{CommitId, EpochId, RecordEnd, RecordSpan, ReplicaStatus};
 use pivotwell_replication::{
     Availability, Candidate, Epoch, Evidence, LEAP, LocalRecord, LoggedCommit, ReplicaSet, Report,
     SeenCommits, Verdict, has_leapt, judge,
@@ -19,19 +19,19 @@ pub struct Coordinator {
     pub has_lapsed: bool,
     pub is_proven: bool,
     /// The commit id in its folder.
-    pub record: Option<Stamp>,
+    pub record: Option<CommitId>,
     period: u64,
     run: Option<u64>,
-    tried: Option<Stamp>,
+    tried: Option<CommitId>,
     seen: SeenCommits,
     cache: Cache,
     /// What each worker last said, and in which of its runs.
     pub heard: BTreeMap<usize, (u64, ReplicaStatus)>,
-    ahead: BTreeMap<usize, Stamp>,
+    ahead: BTreeMap<usize, CommitId>,
     /// The answers of the replicas that have yet to be weighed, and the period before they were asked.
     asked: Option<(u64, BTreeMap<usize, ReplicaStatus>)>,
     /// The changes that wait for a quorum.
-    pub unconfirmed: Vec<(u64, Stamp)>,
+    pub unconfirmed: Vec<(u64, CommitId)>,
     held: Option<Answer>,
 }
 
@@ -123,8 +123,8 @@ impl World {
         }
     }
 
-    fn commit(&mut self, at: usize, change: impl FnOnce(&mut Catalog)) -> Stamp {
-        let is_last = |tried: &Stamp| {
+    fn commit(&mut self, at: usize, change: impl FnOnce(&mut Catalog)) -> CommitId {
+        let is_last = |tried: &CommitId| {
             self.database
                 .epochs
                 .0
@@ -140,7 +140,7 @@ impl World {
                 .0
                 .insert(epoch, Epoch { committed: catalog.revision, ..Epoch::default() });
         });
-        *self.coordinators[at].tried.insert(Stamp { revision: self.database.revision, epoch })
+        *self.coordinators[at].tried.insert(CommitId { revision: self.database.revision, epoch })
     }
 
     fn serves(&self, at: usize, worker: usize) -> bool {
@@ -152,13 +152,13 @@ impl World {
         self.workers.iter().position(|it| it.replica.worker == worker).unwrap()
     }
 
-    fn has(&self, at: usize, worker: usize, commit: Stamp) -> bool {
+    fn has(&self, at: usize, worker: usize, commit: CommitId) -> bool {
         let own = &self.coordinators[at];
         !own.ahead.contains_key(&worker)
             && own.heard.get(&worker).is_some_and(|it| it.1.has(commit))
     }
 
-    fn is_on_a_quorum(&self, at: usize, commit: Stamp) -> bool {
+    fn is_on_a_quorum(&self, at: usize, commit: CommitId) -> bool {
         let set = &self.coordinators[at].cache.set;
         let has = |worker: &str| self.has(at, self.number_of(worker), commit);
         match self.rules.has_quorum {
@@ -194,7 +194,7 @@ impl World {
     }
 
     fn candidates(&self, at: usize) -> Vec<Candidate> {
-        let last = self.database.epochs.stamp();
+        let last = self.database.epochs.last_commit();
         let workers = self.workers.iter().enumerate().map(|(number, worker)| Candidate {
             replica: worker.replica.clone(),
             availability: match (worker.is_retiring, self.serves(at, number)) {
@@ -219,14 +219,14 @@ impl World {
         let (catalog, own) = (&self.database, &self.coordinators[at]);
         let wanted = catalog.set.wanted(&self.candidates(at));
         let commits =
-            catalog.epochs.0.iter().map(|(&epoch, it)| Stamp { revision: it.committed, epoch });
+            catalog.epochs.0.iter().map(|(&epoch, it)| CommitId { revision: it.committed, epoch });
         for (&number, (run, status)) in &own.heard {
             let worker = &self.workers[number].replica;
             let is_replica = catalog.set.contains(&worker.worker) || wanted.contains(worker);
-            if is_replica && self.serves(at, number) && !status.has(mark.stamp) {
+            if is_replica && self.serves(at, number) && !status.has(mark.commit) {
                 let known = commits.clone().chain(status.commits()).collect();
                 let end = RecordEnd {
-                    span: ArchiveSpan { since: 0, mark },
+                    span: RecordSpan { since: 0, mark },
                     known,
                     replica_set: Vec::new(),
                 };
@@ -273,7 +273,7 @@ impl World {
 
     /// Every disk learns the last commit's id, once a quorum has it.
     pub fn tell(&mut self, at: usize, number: usize) {
-        let last = self.refresh_proven(at).then(|| self.database.epochs.stamp()).flatten();
+        let last = self.refresh_proven(at).then(|| self.database.epochs.last_commit()).flatten();
         if let Some(last) =
             last.filter(|it| self.serves(at, number) && self.is_on_a_quorum(at, *it))
         {
@@ -366,7 +366,7 @@ impl World {
     fn believe(&mut self, at: usize) {
         Rc::make_mut(&mut self.database).home = self.identity;
         let own = &mut self.coordinators[at];
-        (own.is_proven, own.record) = (true, own.record.max(self.database.epochs.stamp()));
+        (own.is_proven, own.record) = (true, own.record.max(self.database.epochs.last_commit()));
         own.ahead.clear();
     }
 
@@ -376,10 +376,10 @@ impl World {
         let live =
             self.workers.iter().filter(|it| it.is_up).filter_map(|it| it.disk.replica.clone());
         let is_later = |it: &Rc<Catalog>| {
-            !self.database.descends_from(it.epochs.stamp())
-                && it.descends_from(self.database.epochs.stamp())
+            !self.database.descends_from(it.epochs.last_commit())
+                && it.descends_from(self.database.epochs.last_commit())
         };
-        if let Some(replica) = live.filter(is_later).max_by_key(|it| it.epochs.stamp())
+        if let Some(replica) = live.filter(is_later).max_by_key(|it| it.epochs.last_commit())
             && self.refresh(at)
         {
             self.write(at, |catalog| {
@@ -390,7 +390,7 @@ impl World {
                 catalog.recoveries += 1;
             });
             self.coordinators[at].end_period();
-            self.note("recovered", (at, replica.epochs.stamp()));
+            self.note("recovered", (at, replica.epochs.last_commit()));
         }
         self.ask_replicas(at);
         self.weigh(at)

@@ -137,7 +137,7 @@ impl World {
         }
         self.run += 1;
         self.identity += u64::from(self.rng.random::<bool>());
-        self.note("failed over", self.database.epochs.stamp());
+        self.note("failed over", self.database.epochs.last_commit());
     }
 
     /// Another coordinator has the catalog proven before the commit's records arrive. Single steps
@@ -150,7 +150,7 @@ impl World {
         self.change(at);
         self.replicate(at);
         (self.database, self.run) = (before, self.run + 1);
-        self.note("failed over", self.database.epochs.stamp());
+        self.note("failed over", self.database.epochs.last_commit());
         self.ask_replicas(other);
         self.weigh(other)?;
         self.deliver_all();
@@ -165,7 +165,7 @@ impl World {
             }
         }
         self.database = self.earlier_catalog();
-        self.note("restored in place", self.database.epochs.stamp());
+        self.note("restored in place", self.database.epochs.last_commit());
     }
 
     pub fn restore_a_backup(&mut self) {
@@ -173,6 +173,6 @@ impl World {
         let log = vec![LoggedCommit { number: 1, id: self.rng.random() }];
         self.database = Rc::new(Catalog { log, ..Catalog::clone(backup) });
         (self.run, self.identity) = (self.run + 1, self.identity + 1);
-        self.note("restored a backup", self.database.epochs.stamp());
+        self.note("restored a backup", self.database.epochs.last_commit());
     }
 }

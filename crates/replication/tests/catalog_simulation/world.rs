@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use pivotwell_protocol::{ArchiveMark, RecordEnd, ReplicaStatus, Stamp};
+use pivotwell_protocol::{CommitId, RecordEnd, ReplicaMark, ReplicaStatus};
 use pivotwell_replication::{Epochs, LoggedCommit, Replica, ReplicaSet};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -55,7 +55,7 @@ pub struct Catalog {
 
 #[derive(Clone, Default)]
 pub struct Disk {
-    pub told: Option<Stamp>,
+    pub told: Option<CommitId>,
     pub replica: Option<Rc<Catalog>>,
     pub was_put_back: bool,
 }
@@ -105,11 +105,11 @@ pub struct World {
 }
 
 impl Catalog {
-    pub fn mark(&self) -> Option<ArchiveMark> {
-        Some(ArchiveMark { stamp: self.epochs.stamp()?, lineage: 0, versions: [0; 3] })
+    pub fn mark(&self) -> Option<ReplicaMark> {
+        Some(ReplicaMark { commit: self.epochs.last_commit()?, lineage: 0, versions: [0; 3] })
     }
 
-    pub fn descends_from(&self, commit: Option<Stamp>) -> bool {
+    pub fn descends_from(&self, commit: Option<CommitId>) -> bool {
         commit.is_none_or(|it| self.epochs.know(it))
     }
 }
@@ -121,7 +121,7 @@ impl Disk {
         ReplicaStatus { last_commit, was_put_back, head, ..ReplicaStatus::default() }
     }
 
-    pub fn remember(&mut self, commit: Stamp) {
+    pub fn remember(&mut self, commit: CommitId) {
         if self.told.is_none_or(|own| own.revision <= commit.revision) {
             (self.told, self.was_put_back) = (Some(commit), false);
         }
@@ -129,7 +129,7 @@ impl Disk {
 
     /// Says whether it has taken the record.
     pub fn extend(&mut self, message: &Message) -> bool {
-        let (status, commit) = (self.status(), message.end.span.mark.stamp);
+        let (status, commit) = (self.status(), message.end.span.mark.commit);
         let fits = !status.has(commit) && status.commits().all(|it| message.end.may_follow(it));
         if fits {
             self.replica = Some(message.catalog.clone());
@@ -259,7 +259,8 @@ impl World {
         let replicas = Vec::from_iter(self.workers.iter().filter_map(|it| it.disk.replica.clone()));
         let has_all =
             |it: &&Rc<Catalog>| self.confirmed.iter().all(|id| it.changes.contains_key(id));
-        let best = replicas.iter().filter(has_all).max_by_key(|it| it.epochs.stamp()).cloned();
+        let best =
+            replicas.iter().filter(has_all).max_by_key(|it| it.epochs.last_commit()).cloned();
         if best.is_none() && !self.confirmed.is_empty() && !self.is_reckless {
             return Err(Violation::LostChange);
         }
@@ -268,7 +269,7 @@ impl World {
         // A commit that was never confirmed may be left on a disk or in a backup, beside a history
         // that went on without it. Then only an administrator can choose.
         let is_one_history = best.is_some_and(|best| {
-            best.descends_from(self.database.epochs.stamp())
+            best.descends_from(self.database.epochs.last_commit())
                 && self
                     .workers
                     .iter()

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pivotwell_protocol::{ArchiveMark, ArchiveSpan, EpochId, Error, Result, SqlState, Stamp};
+use pivotwell_protocol::{CommitId, EpochId, Error, RecordSpan, ReplicaMark, Result, SqlState};
 use pivotwell_replication::{Epoch, Epochs, LEAP};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::hmac;
@@ -52,10 +52,10 @@ enum Sent {
     Always,
 }
 
-pub struct ArchiveRecord {
-    pub span: ArchiveSpan,
+pub struct ReplicaRecord {
+    pub span: RecordSpan,
     /// The last commit of each epoch that has any in the span.
-    pub commits: Vec<Stamp>,
+    pub commits: Vec<CommitId>,
     /// Its length, a nonce, and its encrypted changes.
     pub bytes: Vec<u8>,
 }
@@ -63,7 +63,7 @@ pub struct ArchiveRecord {
 /// What has changed over a span. Since 0, that is the whole catalog.
 #[derive(Serialize, Deserialize)]
 struct Changes {
-    span: ArchiveSpan,
+    span: RecordSpan,
     counters: [u64; COUNTERS.len()],
     /// Each with its last commit, and whether it is doubted.
     epochs: BTreeMap<EpochId, (u64, bool)>,
@@ -85,9 +85,9 @@ struct Keyed<K: Ord> {
 }
 
 impl Catalog {
-    /// The record that brings an archive from `head` up to now. It is a snapshot if no other fits.
-    /// Fails if the archive has a commit that this catalog lacks, since it must then stay as it is.
-    pub fn archive_record(&self, head: Option<ArchiveMark>) -> Result<ArchiveRecord> {
+    /// The record that brings a replica from `head` up to now. It is a snapshot if no other fits.
+    /// Fails if the replica has a commit that this catalog lacks, since it must then stay as it is.
+    pub fn replica_record(&self, head: Option<ReplicaMark>) -> Result<ReplicaRecord> {
         let (key, changes) = self.database().read(|db| Ok((key(db)?, Changes::read(db, head)?)))?;
         let encoded = postcard::to_stdvec(&changes).map_err(Error::internal)?;
         let mut sealed = zstd::bulk::compress(&encoded, 1).map_err(Error::internal)?;
@@ -99,15 +99,15 @@ impl Catalog {
         )
         .map_err(Error::internal)?;
         let bytes = [&(sealed.len() as u64).to_le_bytes()[..], &nonce, &sealed].concat();
-        let last_of = |(&epoch, &(revision, _))| Stamp { revision, epoch };
+        let last_of = |(&epoch, &(revision, _))| CommitId { revision, epoch };
         let commits = changes.epochs.iter().map(last_of).collect();
-        Ok(ArchiveRecord { span: changes.span, commits, bytes })
+        Ok(ReplicaRecord { span: changes.span, commits, bytes })
     }
 
-    /// Becomes what the records of `archive` describe, in one transaction, unless it has their last
+    /// Becomes what the records of `replica` describe, in one transaction, unless it has their last
     /// commit already. Says whether it has changed.
-    pub fn recover(&self, mut archive: Vec<u8>) -> Result<bool> {
-        let (key, mut rest) = (self.database().read(key)?, &mut archive[..]);
+    pub fn recover(&self, mut replica: Vec<u8>) -> Result<bool> {
+        let (key, mut rest) = (self.database().read(key)?, &mut replica[..]);
         let mut all = open_next(&key, &mut rest).filter(|first| first.span.since == 0);
         while !rest.is_empty() {
             all = all.zip(open_next(&key, &mut rest)).and_then(|(all, next)| all.followed_by(next));
@@ -128,11 +128,12 @@ impl Catalog {
 }
 
 impl Changes {
-    fn read(db: &Transaction, head: Option<ArchiveMark>) -> Result<Self> {
+    fn read(db: &Transaction, head: Option<ReplicaMark>) -> Result<Self> {
         let epochs = read_epochs(db)?;
-        let (Some(stamp), true) = (epochs.stamp(), head.is_none_or(|it| epochs.know(it.stamp)))
+        let (Some(commit), true) =
+            (epochs.last_commit(), head.is_none_or(|it| epochs.know(it.commit)))
         else {
-            return Err(refusal("the archive has a commit that the catalog lacks"));
+            return Err(refusal("the replica has a commit that the catalog lacks"));
         };
         // Rows are read whole, so an upgrade begins a lineage too.
         let lineage = db.counter(LINEAGE)?.wrapping_add(LAYOUT);
@@ -140,7 +141,7 @@ impl Changes {
         if head.is_none() {
             db.take_time()?;
         }
-        let since = head.map_or(0, |it| it.stamp.revision);
+        let since = head.map_or(0, |it| it.commit.revision);
         let [revision, table_ids, views, users] = COUNTERS.map(|name| db.counter(name));
         let counters @ [_, _, views, users] = [revision?, table_ids?, views?, users?];
         let (tables, version) = read_tables(db, head.map_or(0, |it| it.versions[0]))?;
@@ -160,16 +161,16 @@ impl Changes {
         let is_news = |it: &Epoch| it.committed > since || it.doubted && head.is_none();
         let epochs = epochs.0.into_iter().filter(|(_, epoch)| is_news(epoch));
         let epochs = epochs.map(|(id, it)| (id, (it.committed, it.doubted))).collect();
-        let mark = ArchiveMark { stamp, lineage, versions: [version, views, users] };
-        let span = ArchiveSpan { since, mark };
+        let mark = ReplicaMark { commit, lineage, versions: [version, views, users] };
+        let span = RecordSpan { since, mark };
         Ok(Self { span, counters, epochs, tables, stored_tables, stored_files, whole })
     }
 
     /// `None` if there is a gap between them.
     fn followed_by(mut self, next: Self) -> Option<Self> {
-        let (reached, ArchiveSpan { since, mark }) = (self.span.mark, next.span);
+        let (reached, RecordSpan { since, mark }) = (self.span.mark, next.span);
         if mark.lineage != reached.lineage
-            || !(since..mark.stamp.revision).contains(&reached.stamp.revision)
+            || !(since..mark.commit.revision).contains(&reached.commit.revision)
         {
             return None;
         }
@@ -189,18 +190,18 @@ impl Changes {
     fn save(&self, db: &Transaction) -> Result<bool> {
         db.take_time()?;
         let epoch = |&(committed, doubted)| Epoch { committed, doubted, ..Epoch::default() };
-        let archived = Epochs(self.epochs.iter().map(|(id, it)| (*id, epoch(it))).collect());
+        let replicated = Epochs(self.epochs.iter().map(|(id, it)| (*id, epoch(it))).collect());
         let own = read_epochs(db)?;
-        if own.know(self.span.mark.stamp) {
+        if own.know(self.span.mark.commit) {
             return Ok(false);
         }
-        if own.stamp().is_some_and(|last| !archived.know(last)) {
+        if own.last_commit().is_some_and(|last| !replicated.know(last)) {
             return Err(refusal(
-                "the catalog and the archive each have commits that the other lacks",
+                "the catalog and the replica each have commits that the other lacks",
             )
             .with_hint("Restore a backup from before they parted."));
         }
-        add_epochs(db, &archived)?;
+        add_epochs(db, &replicated)?;
         self.save_tables(db)?;
         let files = || self.stored_files.values().flat_map(|files| &files.changed);
         db.execute("DELETE FROM stored_tables WHERE id >= 0", &[])?;
@@ -215,8 +216,8 @@ impl Changes {
             insert(db, table, self.whole.get(table).into_iter().flatten())?;
         }
         // Every row is news to whoever has read the old catalog, and no id is given out again.
-        for (name, archived) in COUNTERS.into_iter().zip(self.counters) {
-            db.advance(name, archived.saturating_sub(db.counter(name)?) + 1)?;
+        for (name, replicated) in COUNTERS.into_iter().zip(self.counters) {
+            db.advance(name, replicated.saturating_sub(db.counter(name)?) + 1)?;
         }
         let (version, revision) = (values![db.counter("tables")?], values![db.counter(REVISION)?]);
         db.execute("UPDATE tables SET version = $1", &version)?;
@@ -304,7 +305,7 @@ fn open_next(key: &LessSafeKey, records: &mut &mut [u8]) -> Option<Changes> {
 
 /// Unless the catalog has one.
 ///
-/// The backups of a version that kept no archives have no key. If they have users, they share the
+/// The backups of a version that kept no replicas have no key. If they have users, they share the
 /// users' secret with the catalog, so a key that is derived from it serves them too.
 pub(crate) fn make_key(db: &Transaction) -> Result<()> {
     let secret = db.value::<Vec<u8>>("SELECT value FROM secrets WHERE name = 'decoy'", &[])?;
@@ -331,7 +332,7 @@ fn key(db: &Transaction) -> Result<LessSafeKey> {
     key.map(LessSafeKey::new).map_err(Error::internal)
 }
 
-/// From now on no record fits an archive from before: each is given a new snapshot.
+/// From now on no record fits a replica from before: each is given a new snapshot.
 pub(crate) fn begin_lineage(db: &Transaction) -> Result<()> {
     let sql = "INSERT INTO counters VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET value = $2";
     db.execute(sql, &values![LINEAGE, rand::random::<u64>() >> 1]).map(drop)
@@ -342,7 +343,7 @@ fn refusal(message: &str) -> Error {
 }
 
 fn unreadable() -> Error {
-    refusal("the archive is damaged, or this catalog lacks its key").with_hint(
-        "Restore a backup of this cluster, made since it first ran a version that keeps archives.",
+    refusal("the replica is damaged, or this catalog lacks its key").with_hint(
+        "Restore a backup of this cluster, made since it first ran a version that keeps replicas.",
     )
 }

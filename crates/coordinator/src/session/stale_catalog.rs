@@ -59,7 +59,8 @@ impl Session {
 fn takes_nothing_from(catalog: &Catalog, statement: &Statement) -> Result<bool> {
     // In a new catalog, a statement that names a table ends in an error by itself. A catalog that has
     // gone back must not say that the table does not exist.
-    let is_new = || Ok::<_, Error>(catalog.epochs()?.stamp().is_none() && !catalog.has_moved()?);
+    let is_new =
+        || Ok::<_, Error>(catalog.epochs()?.last_commit().is_none() && !catalog.has_moved()?);
     let is_empty = catalog.tables().is_empty() && catalog.views()?.is_empty() && is_new()?;
     Ok(match statement.place() {
         Some(Place::Coordinator) => {

@@ -1,10 +1,10 @@
-//! A disk's archive of the catalog: one file of records, of which it can read only the spans.
+//! A disk's replica of the catalog: one file of records, of which it can read only the spans.
 //!
 //! ```text
 //!   the span's length: 8 bytes | the record's: 8 | the span | the record | the checksum of all that: 8
 //! ```
 //!
-//! The archive is a snapshot, and the records that lead on from it without a gap. Whatever follows
+//! The replica is a snapshot, and the records that lead on from it without a gap. Whatever follows
 //! those is cut off. A record is appended, and a snapshot replaces the file. It never goes back to an
 //! earlier commit, unless the disk does.
 
@@ -18,8 +18,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pivotwell_formats::storage::own_files::{ARCHIVE as NAME, ARCHIVE_DRAFT as DRAFT};
-use pivotwell_protocol::{ArchivePiece, ArchiveSpan, Bytes, ReplicaStatus};
+use pivotwell_formats::storage::own_files::{
+    CATALOG_REPLICA as NAME, CATALOG_REPLICA_DRAFT as DRAFT,
+};
+use pivotwell_protocol::{Bytes, RecordPiece, RecordSpan, ReplicaStatus};
 use pivotwell_runtime::disk::{Disk, Kept};
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 use xxhash_rust::xxh3::Xxh3;
@@ -37,7 +39,7 @@ const WEIGHT_ALLOWED: u64 = 64 * LEAST_WEIGHT;
 /// Set aside beyond the file's end, so that a disk that has filled up still takes the drop that frees it.
 const RESERVE: u64 = 4 << 20;
 
-pub struct ArchiveFile {
+pub struct ReplicaFile {
     dir: PathBuf,
     budget: Arc<Disk>,
     /// `None` if the file must be read anew. Held while it is written.
@@ -54,7 +56,7 @@ struct Known {
 }
 
 struct Record {
-    span: ArchiveSpan,
+    span: RecordSpan,
     /// Where its bytes lie in the file.
     bytes: Range<u64>,
 }
@@ -62,7 +64,7 @@ struct Record {
 /// Some bytes of a file. They can be read also once it has been replaced.
 pub struct Piece(Arc<File>, Range<u64>);
 
-impl ArchiveFile {
+impl ReplicaFile {
     /// `dir` is the worker's folder.
     pub fn new(dir: &Path, budget: Arc<Disk>) -> Self {
         Self { dir: dir.to_owned(), budget, known: Mutex::default(), uploads: Mutex::default() }
@@ -74,7 +76,7 @@ impl ArchiveFile {
         self.change(Ok)
     }
 
-    pub fn extend(&self, piece: &ArchivePiece) -> io::Result<ReplicaStatus> {
+    pub fn extend(&self, piece: &RecordPiece) -> io::Result<ReplicaStatus> {
         let earlier = self.uploads.lock().remove(&piece.upload);
         let upload = match earlier {
             Some((upload, _)) => upload,
@@ -93,7 +95,7 @@ impl ArchiveFile {
         let bytes = Piece(upload, 0..piece.offset + piece.bytes.len() as u64);
         let span = end.span;
         let may_follow =
-            |chain: &[Record]| chain.last().is_none_or(|it| end.may_follow(it.span.mark.stamp));
+            |chain: &[Record]| chain.last().is_none_or(|it| end.may_follow(it.span.mark.commit));
         self.change(|known| {
             match (fits(&known.chain, span) && may_follow(&known.chain), span.since) {
                 (false, _) => Ok(known),
@@ -138,7 +140,7 @@ impl ArchiveFile {
         self.known(file, chain)
     }
 
-    fn append(&self, known: Known, span: ArchiveSpan, bytes: &Piece) -> io::Result<Known> {
+    fn append(&self, known: Known, span: RecordSpan, bytes: &Piece) -> io::Result<Known> {
         let Known { file, mut chain, .. } = known;
         let end = end_of(&chain);
         let written = write_record(&file, end, span, bytes);
@@ -149,7 +151,7 @@ impl ArchiveFile {
     }
 
     /// The records that lead on from the new snapshot stay.
-    fn replace(&self, old: &Known, span: ArchiveSpan, bytes: &Piece) -> io::Result<Known> {
+    fn replace(&self, old: &Known, span: RecordSpan, bytes: &Piece) -> io::Result<Known> {
         let draft = self.dir.join(DRAFT);
         let write = || {
             let file = open(&draft)?;
@@ -181,7 +183,7 @@ impl ArchiveFile {
 
 impl Record {
     fn revision(&self) -> u64 {
-        self.span.mark.stamp.revision
+        self.span.mark.commit.revision
     }
 
     fn length(&self) -> u64 {
@@ -204,7 +206,7 @@ fn end_of(chain: &[Record]) -> u64 {
     chain.last().map_or(0, |last| last.bytes.end + NUMBER_BYTES)
 }
 
-fn write_record(file: &File, at: u64, span: ArchiveSpan, from: &Piece) -> io::Result<Record> {
+fn write_record(file: &File, at: u64, span: RecordSpan, from: &Piece) -> io::Result<Record> {
     let (Piece(source, range), mut sum) = (from, Xxh3::new());
     let encoded = postcard::to_stdvec(&span).map_err(io::Error::other)?;
     let lengths = [encoded.len() as u64, range.end - range.start].map(u64::to_le_bytes);
@@ -247,13 +249,13 @@ fn read(file: &File, range: Range<u64>) -> io::Result<Vec<u8>> {
     file.read_exact_at(&mut bytes, range.start).map(|()| bytes)
 }
 
-/// Whether a record would take the archive further, or shorten it.
-fn fits(chain: &[Record], ArchiveSpan { since, mark }: ArchiveSpan) -> bool {
+/// Whether a record would take the replica further, or shorten it.
+fn fits(chain: &[Record], RecordSpan { since, mark }: RecordSpan) -> bool {
     let (Some(first), Some(last)) = (chain.first(), chain.last()) else { return since == 0 };
     match (since, mark.lineage == last.span.mark.lineage) {
-        (0, true) => mark.stamp.revision > first.revision(),
-        (0, false) => mark.stamp.revision >= last.revision(),
-        (_, true) => (since..mark.stamp.revision).contains(&last.revision()),
+        (0, true) => mark.commit.revision > first.revision(),
+        (0, false) => mark.commit.revision >= last.revision(),
+        (_, true) => (since..mark.commit.revision).contains(&last.revision()),
         (_, false) => false,
     }
 }
@@ -268,31 +270,31 @@ fn describe(chain: &[Record]) -> ReplicaStatus {
 
 #[cfg(test)]
 mod tests {
-    use pivotwell_protocol::{ArchiveMark, EpochId, RecordEnd, Stamp};
+    use pivotwell_protocol::{CommitId, EpochId, RecordEnd, ReplicaMark};
 
     use super::*;
 
-    fn open(dir: &Path) -> ArchiveFile {
-        let folder = ArchiveFile::new(dir, Disk::new(Bytes::mib(1)));
+    fn open(dir: &Path) -> ReplicaFile {
+        let folder = ReplicaFile::new(dir, Disk::new(Bytes::mib(1)));
         folder.look().map(|_| folder).unwrap()
     }
 
     /// The record's bytes are its span, in two pieces.
-    fn send(folder: &ArchiveFile, lineage: u64, since: u8, revision: u8) {
+    fn send(folder: &ReplicaFile, lineage: u64, since: u8, revision: u8) {
         send_of(EpochId(1), folder, lineage, since, revision);
     }
 
-    fn send_of(epoch: EpochId, folder: &ArchiveFile, lineage: u64, since: u8, revision: u8) {
-        let stamp = Stamp { revision: revision.into(), epoch };
-        let mark = ArchiveMark { stamp, lineage, versions: [0; 3] };
-        let span = ArchiveSpan { since: since.into(), mark };
-        let end = Some(RecordEnd { span, known: vec![stamp], replica_set: Vec::new() });
+    fn send_of(epoch: EpochId, folder: &ReplicaFile, lineage: u64, since: u8, revision: u8) {
+        let commit = CommitId { revision: revision.into(), epoch };
+        let mark = ReplicaMark { commit, lineage, versions: [0; 3] };
+        let span = RecordSpan { since: since.into(), mark };
+        let end = Some(RecordEnd { span, known: vec![commit], replica_set: Vec::new() });
         let upload = rand::random();
-        folder.extend(&ArchivePiece { upload, offset: 0, bytes: vec![since], end: None }).unwrap();
-        folder.extend(&ArchivePiece { upload, offset: 1, bytes: vec![revision], end }).unwrap();
+        folder.extend(&RecordPiece { upload, offset: 0, bytes: vec![since], end: None }).unwrap();
+        folder.extend(&RecordPiece { upload, offset: 1, bytes: vec![revision], end }).unwrap();
     }
 
-    fn bytes(folder: &ArchiveFile) -> Vec<u8> {
+    fn bytes(folder: &ReplicaFile) -> Vec<u8> {
         folder.pieces().iter().flat_map(|piece| piece.read().unwrap()).collect()
     }
 
