@@ -56,7 +56,29 @@ Smaller choices:
 Each seed has 1 to 9 workers in up to 3 zones, 1 to 3 coordinators and 600 steps. Records arrive late, out of order or unanswered. It models the coordinator's
 steps, and does not run its Tokio code or the records' encoding.
 
-SIMULATION
+All 100,000 seeds pass. They are model runs, with these events:
+
+| Event | Count | Event | Count |
+|---|---|---|---|
+| Changes confirmed | 640,440 | Failovers | 337,519 |
+| Answers checked | 1,484,329 | Restores in place | 198,407 |
+| Commits that change the set | 313,391 | Backups restored | 232,839 |
+| Disks emptied | 282,273 | Recoveries | 140,505 |
+| Zones lost | 41,141 | Acceptances | 68,617 |
+| Disks put back, and rolled back unseen | 107,611 and 42,090 | Retirements of an absent replica | 1,332 |
+
+Each seed ends with a random backup and a recovery. That gave a proof in 85,144. It was refused in 13,982 in which too many disks had been destroyed, and in 874
+in which an unconfirmed commit had left two histories. In those 874 a replica still had every confirmed change.
+
+With one rule taken out, so many of the first 3,000 seeds fail. Each is kept as a test.
+
+| Taken out | Is | Seeds |
+|---|---|---|
+| The quorum: a commit waits for the replicas that serve | s44 | 341 |
+| The proof after a new run or a lapse | s45 | 5 |
+| The random ids: only numbers are compared | s46 | 50 |
+| The last look at the database | | 74 |
+| The second step of a change of the set | | 2 |
 
 Its assumptions are the limits in `docs/catalog.md`. The damaged disks are never a quorum by themselves, except in the reckless fifth of the seeds, where any number is
 emptied and only the answers are judged. A rollback that leaves no trace strikes only while the other disks that know the last commit are a quorum.
@@ -71,6 +93,10 @@ emptied and only the answers are judged. A rollback that leaves no trace strikes
 - **An acceptance of a backup from before the first worker left the set empty.** Found by seed 1666.
 - **Two acceptances, each with the other's workers away, make two histories that can each be proven** (seed 23574). No rule can mend that: the statement asserts
   that the absent are gone. The docs say so, and the simulation now destroys those disks.
+- **An acceptance must reach every disk that is there, not only a quorum** (seed 40307). A disk outside the set kept an earlier accepted history, and later vouched for it. The
+  first guess was that the simulation allowed too much damage. Narrowing that changed nothing, and was taken back.
+- **Workers that drain must hand over.** An existing test drains three of four, and its next change was refused. A replica that drains is now kept until it has left the set.
+- **Default names change with a container's host name.** A disk that comes back under another name now stands for its former one until the set has followed. The simulation has no renames.
 - **A wrong guess:** p54 was put down to a recovery that did not wait for workers. A test of that passed on the old program. The real cause was s44's: the change had been
   confirmed while the first workers were still joining, so it was on no disk, and the refusal was right.
 - **A folder that is copied back can be noticed**, by its commit id's time of change. Such a disk no longer vouches while a replica is silent.

@@ -1,4 +1,4 @@
-"""A change needs a quorum of the catalog's replicas, and so does the proof that a catalog is current."""
+"""A change needs a quorum of the catalog's replicas, and so does the proof of a catalog."""
 
 import concurrent.futures
 import contextlib

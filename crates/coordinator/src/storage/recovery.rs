@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use futures::future::join_all;
 use itertools::Itertools;
 use pivotwell_protocol::{CommitId, FileRequest, Holder, Result, SqlState};
 use pivotwell_replication::{Replica, Verdict};
@@ -30,7 +31,23 @@ impl Storage {
             }
             Err(error) => return Err(error),
         }
-        self.confirm_changes().await
+        self.confirm_acceptance().await
+    }
+
+    /// Unlike other commits, it is told to every disk at once. A disk that went on with a history which
+    /// has been given up would vouch for that history.
+    async fn confirm_acceptance(&self) -> Result<()> {
+        let members = self.0.disk_registry.borrow().members.clone().into_values();
+        let last = self.0.catalog.last_commit();
+        self.confirm_changes().await?;
+        let Some(commit) = last else { return Ok(()) };
+        let replica_set = self.replica_set().await?.workers().unique().map_into().collect();
+        let request = FileRequest::Remember { commit, replica_set };
+        let told = members.filter(|it| it.serves() && it.ahead.is_none());
+        let telling = told.map(async |it| self.0.workers.ask(&it.holder, request.clone()).await);
+        // One that fails or is slow is as good as absent, and is told in a later round.
+        clock::timeout(FOR_LATE_WORKERS, join_all(telling)).await;
+        Ok(())
     }
 
     fn give_up_later_commits(&self) -> Result<()> {
@@ -63,7 +80,7 @@ impl Storage {
                 return self.await_commit_quorum().await;
             };
             self.blocking(move |it| it.0.catalog.change_replica_set(&set, &forced)).await?;
-            self.confirm_changes().await?;
+            self.confirm_acceptance().await?;
         }
         Ok(())
     }

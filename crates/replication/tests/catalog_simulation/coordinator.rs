@@ -439,6 +439,8 @@ impl World {
             self.confirmed.retain(|id| self.database.changes.contains_key(id));
         }
         self.believe(at);
-        self.settle(at)
+        self.settle(at)?;
+        (0..self.workers.len()).for_each(|worker| self.tell(at, worker));
+        Ok(())
     }
 }
