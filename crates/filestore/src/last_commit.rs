@@ -4,7 +4,8 @@
 //! to look for what it lacks.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -64,7 +65,11 @@ impl LastCommit {
     pub fn advance(&mut self, id: CommitId, replica_set: &[String]) -> io::Result<File> {
         if self.id.is_none_or(|own| own.revision <= id.revision) {
             if self.replica_set != replica_set {
-                fs::write(self.folder.join(REPLICA_SET), replica_set.join("\n"))?;
+                let mut options = File::options();
+                options.write(true).create(true).truncate(true).mode(0o600);
+                options
+                    .open(self.folder.join(REPLICA_SET))?
+                    .write_all(replica_set.join("\n").as_bytes())?;
                 self.replica_set = replica_set.to_vec();
             }
             (self.id, self.was_put_back) = (Some(id), false);
