@@ -29,7 +29,8 @@ Two more paths were found by reading:
 - The planner takes arithmetic on floats and times for infallible, to get better plans. In a query with a hiding view it counts as fallible.
 
 **Shown by** `test_a_reader_cannot_choose_the_hidden_rows_on_which_a_view_fails`: 31 drawn views and 12 searches, in two databases that
-differ in which hidden row fails. All four parts of it failed before.
+differ in which hidden row fails. All four parts of it failed before. One run of 75 such views over 2,000 rows found no difference
+in 900 queries, of which 468 failed in both databases. With no failing row, the reader got an administrator's answers.
 
 **Cost.** An isolated view is computed whole and stored for each query, in the columns that the query reads. A lookup or a `LIMIT` no longer
 skips any of it. The commonest such view is `WHERE department = (SELECT …)`, and `IN` avoids that. A view with any expression that can fail is

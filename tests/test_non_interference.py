@@ -34,6 +34,8 @@ VIEWS = {
     "by_capital": """SELECT id, name FROM LÖHNE
         WHERE department IN (SELECT department FROM LÖHNE WHERE id = 1)""",
     "by_view": "SELECT id, name FROM by_with UNION SELECT id, name FROM by_rank",
+    "isolated": """SELECT id, name || repeat('', 9 / id::int) AS name FROM staff
+        WHERE department = (SELECT department FROM staff WHERE id = 1) ORDER BY salary""",
     "broken": "SELECT id, name FROM deals WHERE is_public",
 }
 KEYWORDS = {"as", "from", "where", "select", "with", "join", "using", "in", "by", "order", "union"}
