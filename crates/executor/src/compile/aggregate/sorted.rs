@@ -30,7 +30,6 @@ use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
-use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::{Itertools, repeat_n};
@@ -41,12 +40,15 @@ use pivotwell_runtime::batch::{batch_of, cast_strictly};
 use pivotwell_runtime::exec::{Batches, Exec, Plan};
 use pivotwell_runtime::pace::Pace;
 
-use crate::compile::guard;
 use crate::compile::stream::StreamExec;
 use crate::compile::window::{Partition, SpilledRows};
+use crate::compile::{guard, wide_sort};
 
 /// The stage's own batches may have been made tiny for its rows of states.
 const MOST_BATCH_ROWS: usize = 8192;
+/// DataFusion's merge looks at every batch of its input for each batch that it gives. With fewer
+/// rows in each, as when one head holds a sketch, the sort that counts bytes is faster.
+const FEWEST_BATCH_ROWS: usize = 256;
 const HEAD: u32 = 0;
 
 /// `input` has so many `keys` and then the states of `calls`, and `output` those keys and the results.
@@ -131,8 +133,11 @@ impl Shape {
         let batch_rows = size::rows_that_fit(widest).min(MOST_BATCH_ROWS);
         let options = context.session_config().clone().with_batch_size(batch_rows);
         let own = TaskContext::default().with_runtime(context.runtime_env());
-        let parts = guard::before_sort(feed(self.parts.clone(), spilled_rows.finish()?.read()));
-        let sorted = SortExec::new(self.order()?, parts);
+        let parts = feed(self.parts.clone(), spilled_rows.finish()?.read());
+        let sorted: Plan = match batch_rows < FEWEST_BATCH_ROWS {
+            true => wide_sort::sorted(self.order()?, parts),
+            false => Arc::new(SortExec::new(self.order()?, guard::before_sort(parts))),
+        };
         let sorted = sorted.execute(0, Arc::new(own.with_session_config(options)))?;
 
         let open = (self.keys == 0).then(|| Group::new(&self, None)).transpose()?;
