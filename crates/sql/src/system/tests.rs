@@ -76,14 +76,17 @@ async fn a_running_query_shows_its_live_totals_and_its_pivots() {
 #[tokio::test]
 async fn conditions_that_narrow_the_scan_lose_no_row() {
     let site = site();
-    for _ in 0..5000 {
-        site.tables.catalog().begin_query("report", "ada", "SELECT 1").unwrap();
-    }
+    let begin = |_| site.tables.catalog().begin_query("report", "ada", "SELECT 1").unwrap().query.0;
+    // Ids rise, but leave gaps.
+    let ids: Vec<_> = (0..5000).map(begin).collect();
+    let nth = |n: usize| ids[n - 1];
+    let one = format!("query_id = {}", nth(4097));
+    let ends = format!("query_id >= {} OR query_id < 3", nth(4999));
     let cases = [
         ("true", 5000),
-        ("query_id = 4097", 1),
+        (one.as_str(), 1),
         ("query_id > 10 AND query_id <= 20", 10),
-        ("query_id >= 4999 OR query_id < 3", 4),
+        (ends.as_str(), 4),
         ("query_id > -5 AND state = 'running'", 5000),
         ("state = 'RUNNING'", 0),
         ("application_name = 'other'", 0),
