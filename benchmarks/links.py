@@ -33,7 +33,7 @@ _SETTLING_SECONDS = 600
 #: A worker took part if it was busy for this share of the average worker's time.
 _TAKING_PART = 0.1
 
-Fault = Callable[[TestBed, random.Random], contextlib.AbstractContextManager]
+Fault = Callable[[TestBed, random.Random], contextlib.AbstractContextManager[None]]
 
 
 def links(state: str, share: float, both_ways: bool = True) -> Fault:
@@ -167,9 +167,7 @@ def measure(bed: TestBed, client: Client, kind: str, name: str, answer, options)
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    for field in dataclasses.fields(Shape):
-        flag = f"--{field.name.replace('_', '-')}"
-        parser.add_argument(flag, type=field.type, default=field.default)
+    Shape().add_flags(parser)
     parser.add_argument(
         "--rows", type=int, default=1_000_000, help="of each table, for each worker"
     )
@@ -180,7 +178,7 @@ def main() -> None:
     parser.add_argument("--timeout", type=float, default=100, help="seconds for a query")
     parser.add_argument("--log", type=Path, help="where to keep the nodes' log")
     options = parser.parse_args()
-    shape = Shape(**{it.name: getattr(options, it.name) for it in dataclasses.fields(Shape)})
+    shape = Shape.from_flags(options)
 
     rows = []
     with tempfile.TemporaryDirectory(prefix="pivotwell-bench-") as scratch:
