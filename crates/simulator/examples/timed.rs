@@ -1,5 +1,6 @@
 //! `timed PLAY WORKERS ROWS_A_WORKER SEEDS` times the scheduler on simulated machines. The plays are
-//! `alone`, for each kind of query, and the peak hour's mix as a `rush` of 200 clients that never
+//! `alone`, for each kind of query, `alarms`, for what recovery does to joins that meet no fault, and
+//! the peak hour's mix as a `rush` of 200 clients that never
 //! pause, or `steady` at 60% of what 24 such clients get through.
 
 use std::collections::BTreeMap;
@@ -21,12 +22,13 @@ fn main() -> ExitCode {
     let numbers: Result<Vec<u64>, _> = words.iter().skip(1).map(|word| word.parse()).collect();
     let play: Option<fn(&mut Cluster, &mut Figures)> = match words.first().map(String::as_str) {
         Some("alone") => Some(alone),
+        Some("alarms") => Some(alarms),
         Some("rush") => Some(|cluster, figures| peak_hour(cluster, figures, RUSH)),
         Some("steady") => Some(steady),
         _ => None,
     };
     let (Some(play), Ok(&[workers, rows_a_worker, seeds])) = (play, numbers.as_deref()) else {
-        eprintln!("usage: timed alone|rush|steady WORKERS ROWS_A_WORKER SEEDS");
+        eprintln!("usage: timed alone|alarms|rush|steady WORKERS ROWS_A_WORKER SEEDS");
         return ExitCode::FAILURE;
     };
     let played = (0..seeds).into_par_iter().map(|seed| {
@@ -62,6 +64,27 @@ fn alone(cluster: &mut Cluster, figures: &mut Figures) {
     }
 }
 
+fn alarms(cluster: &mut Cluster, figures: &mut Figures) {
+    for kind in [Kind::Join, Kind::LateSkew] {
+        let Ended { took, costs, .. } = cluster.alone(kind);
+        let Some(profile) = cluster.profile() else { continue };
+        let mut note = |name: &str, figure| note(figures, format!("{kind:?}: {name}"), figure);
+        note("seconds", took.as_secs_f64());
+        note("workers blamed", profile.timeline.faults_in_all as f64);
+        note("outputs discarded", costs.outputs_discarded as f64);
+        note("% of work repeated", 100.0 * costs.cpu_discarded.div_duration_f64(costs.cpu));
+        for it in profile.breakdown.discards {
+            note(&format!("{}: attempts", it.reason), it.attempts as f64);
+            note(&format!("{}: outputs", it.reason), it.outputs as f64);
+        }
+        for it in profile.breakdown.workers {
+            note("a worker's idle seconds", it.idle_seconds);
+            note("a worker's MB sent", it.bytes_sent.0 as f64 / 1e6);
+            note("a worker's peers", it.peers as f64);
+        }
+    }
+}
+
 fn steady(cluster: &mut Cluster, figures: &mut Figures) {
     let began = cluster.now;
     let answered = cluster.peak_hour(Arrivals::Clients(24), RECOVERABLE).len();
@@ -75,7 +98,7 @@ fn peak_hour(cluster: &mut Cluster, figures: &mut Figures, arrivals: Arrivals) {
     let began = cluster.now;
     let all = cluster.peak_hour(arrivals, RECOVERABLE);
     note(figures, "queries a second", all.len() as f64 / (cluster.now - began).as_secs_f64());
-    for Ended { kind, took } in all {
+    for Ended { kind, took, .. } in all {
         let slowdown = took.div_duration_f64(alone[&kind].max(FLOOR));
         note(figures, format!("slowdown: {kind:?}"), slowdown);
         note(figures, "slowdown", slowdown);

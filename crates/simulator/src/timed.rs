@@ -1,11 +1,15 @@
 //! Times the real scheduler and planner on a large cluster of uneven one-core machines.
 //!
 //! No row is computed, so a terabyte takes seconds. A task costs what its rows would, a machine
-//! serves its readers before it computes, and nothing fails. The coordinator takes no time on this
-//! clock: what it really took is reported beside.
+//! serves its readers before it computes, and nothing fails, so any recovery here is a false alarm.
+//! Readers report slow holders as real ones do. Links and detours are not simulated. The coordinator
+//! takes no time on this clock: what it really took is reported beside.
 
+mod fetch;
 mod machine;
 mod mix;
+mod peers;
+mod pricing;
 #[cfg(test)]
 mod tests;
 
@@ -16,8 +20,9 @@ use machine::Machine;
 use mix::{Case, Tables};
 pub use mix::{Kind, PEAK_HOUR};
 use pivotwell_planner::Planner;
-use pivotwell_protocol::{Order, QueryId, Report, Settings, WorkerId};
-use pivotwell_scheduler::{Action, Event, Scheduler};
+use pivotwell_protocol::profile::Profile;
+use pivotwell_protocol::{Costs, Order, QueryId, Report, Settings, WorkerId};
+use pivotwell_scheduler::{Action, Event, Scheduler, Trace};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
@@ -46,6 +51,7 @@ pub enum Arrivals {
 pub struct Ended {
     pub kind: Kind,
     pub took: Duration,
+    pub costs: Costs,
 }
 
 pub struct Cluster {
@@ -60,6 +66,7 @@ pub struct Cluster {
     cases: BTreeMap<QueryId, (Case, Duration)>,
     next_query: QueryId,
     events: Vec<Event>,
+    last_ended: Option<(Box<Planner>, Box<Trace>)>,
 }
 
 impl Cluster {
@@ -79,6 +86,7 @@ impl Cluster {
             tables: Tables::new(setup, &mut random),
             cases: BTreeMap::new(),
             next_query: QueryId::default(),
+            last_ended: None,
             machines,
             random,
         };
@@ -93,6 +101,12 @@ impl Cluster {
                 return ended;
             }
         }
+    }
+
+    /// Of the query that has ended last.
+    pub fn profile(&self) -> Option<Profile> {
+        let (planner, trace) = self.last_ended.as_ref()?;
+        trace.profile(planner, self.now)
     }
 
     /// The peak hour's queries arrive for so long, and are then waited for.
@@ -142,7 +156,7 @@ impl Cluster {
         match action {
             Action::Send { worker, order: Order::Run(task) } => {
                 self.tasks += 1;
-                let case = self.cases.get(&task.query).map(|it| &it.0);
+                let case = self.cases.get_mut(&task.query).map(|it| &mut it.0);
                 self.machines[worker.index()].start(task, case, self.now);
             }
             Action::Send { worker, order } => self.machines[worker.index()].obey(order),
@@ -153,10 +167,15 @@ impl Cluster {
             Action::Release { query, rows_streamed: rows, .. } => {
                 self.events.push(Event::Consumed { query, rows });
             }
-            Action::End { query, outcome, .. } => {
+            Action::End { query, outcome, totals, planner, trace } => {
                 assert_eq!(outcome, Ok(()), "nothing fails here");
+                self.last_ended = Some((planner, trace));
                 let (case, submitted) = self.cases.remove(&query)?;
-                return Some(Ended { kind: case.kind, took: self.now - submitted });
+                return Some(Ended {
+                    kind: case.kind,
+                    took: self.now - submitted,
+                    costs: totals.costs,
+                });
             }
             Action::Disconnect { .. }
             | Action::Start { .. }

@@ -1,30 +1,24 @@
 //! A machine of one core, which serves its readers first and gives its attempts turns with the rest.
 //! Costs are in nanoseconds of the fastest machine.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use pivotwell_protocol::{
-    AttemptId, BUCKETS, Blocks, BroadcastId, Bytes, Counts, DiskId, ExchangeId, Failure, Finished,
-    Heartbeat, Hello, JoinCounts, Layout, Manifest, Mount, Operator, Order, Output, Pace, Piece,
-    QueryId, Report, Rows, Selection, Size, Source, Step, Task, WorkerId,
+    AttemptId, AttemptUsage, Bytes, Counts, DiskId, Failure, Finished, Heartbeat, Hello,
+    JoinCounts, Mount, Order, Pace, QueryId, Report, Rows, StageId, StepUsage, Task, TrafficUsage,
+    Usage, WorkerId,
 };
 use pivotwell_scheduler::Event;
 use rand::RngExt;
 
 use super::STEP;
+use super::fetch::{Fetch, Request};
 use super::mix::{Case, ROW_BYTES};
+use super::peers::Peers;
+use super::pricing::{Inputs, Price, price};
 use crate::Random;
 
-const TASK: f64 = 2e6;
-const CALL: f64 = 0.2e6;
-/// For each row.
-const SCAN: f64 = 40.0;
-const JOIN: f64 = 20.0;
-const MOVE: f64 = 50.0;
-
-const CALLS_AT_ONCE: usize = 8;
 /// What is left for computing, however much there is to serve.
 const LEAST_FOR_COMPUTING: f64 = 0.03;
 /// One machine in so many is always three times slower than it should be.
@@ -38,28 +32,31 @@ pub struct Machine {
     pub speed: f64,
     slow_until: Duration,
     beat: Duration,
-    queries: HashMap<QueryId, Open>,
+    queries: BTreeMap<QueryId, Open>,
     attempts: Vec<Attempt>,
-    cancelled: Vec<(QueryId, AttemptId)>,
+    cancelled: Vec<Attempt>,
     serving: VecDeque<Call>,
+    peers: Peers,
+    /// What has not been reported yet.
+    traffic: BTreeMap<QueryId, TrafficUsage>,
 }
 
 #[derive(Default)]
 struct Open {
-    manifests: BTreeMap<ExchangeId, Arc<Manifest>>,
-    built: BTreeSet<BroadcastId>,
+    inputs: Inputs,
+    read_from: BTreeSet<usize>,
     due: Duration,
 }
 
 #[derive(Default)]
 struct Attempt {
     id: (QueryId, AttemptId),
+    stage: StageId,
     work: f64,
     done: f64,
-    /// The holders that it has yet to call, and what each call costs them.
-    to_call: Vec<(usize, f64)>,
-    calls: usize,
-    answered: usize,
+    /// The time that it has had the core for.
+    cpu: Duration,
+    fetch: Fetch,
     deadline: Duration,
     finished: Finished,
 }
@@ -67,35 +64,44 @@ struct Attempt {
 struct Call {
     reader: usize,
     attempt: (QueryId, AttemptId),
+    request: Request,
     left: f64,
 }
 
 pub fn step_all(all: &mut [Machine], now: Duration, random: &mut Random, events: &mut Vec<Event>) {
-    let (mut answered, mut made) = (Vec::new(), Vec::new());
+    let (mut answered, mut made, mut dropped) = (Vec::new(), Vec::new(), Vec::new());
     if random.random_ratio((all.len() as u32).min(STEPS_BETWEEN_SPELLS), STEPS_BETWEEN_SPELLS) {
         all[random.random_range(0..all.len())].slow_until = now + SPELL;
     }
     for machine in all.iter_mut() {
         let speed = if now < machine.slow_until { machine.speed / 5.0 } else { machine.speed };
         let time = speed * STEP.as_nanos() as f64;
-        let served = machine.serve(time * (1.0 - LEAST_FOR_COMPUTING), &mut answered);
-        machine.call(&mut made);
-        machine.compute(time - served, now);
+        let served = machine.serve(time * (1.0 - LEAST_FOR_COMPUTING), speed, &mut answered);
+        machine.call(now, &mut made);
+        machine.compute(time - served, speed, now);
+        for attempt in &machine.cancelled {
+            dropped.extend(attempt.fetch.awaited_holders().map(|holder| (holder, attempt.id)));
+        }
         machine.report(now, events);
     }
-    made.into_iter().for_each(|(holder, call)| all[holder].serving.push_back(call));
-    for call in answered {
-        let attempts = all[call.reader].attempts.iter_mut();
-        attempts.filter(|it| it.id == call.attempt).for_each(|it| it.answered += 1);
+    for call in made {
+        let holder = &mut all[call.request.holder];
+        holder.peers.meet(call.reader, now);
+        holder.serving.push_back(call);
     }
+    for (holder, attempt) in dropped {
+        all[holder].serving.retain(|call| call.attempt != attempt);
+    }
+    answered.into_iter().for_each(|call| all[call.reader].receive(&call));
 }
 
 impl Machine {
     pub fn new(id: u32, random: &mut Random) -> Self {
         let health = if random.random_ratio(1, ONE_SICK_IN) { 1.0 / 3.0 } else { 1.0 };
         let (speed, beat) = (health * random.random_range(0.5..1.0), Pace::default().beat);
-        let (slow_until, queries, attempts, cancelled, serving) = Default::default();
-        Self { id, speed, slow_until, beat, queries, attempts, cancelled, serving }
+        let (slow_until, queries, attempts, cancelled, serving, peers, traffic) =
+            Default::default();
+        Self { id, speed, slow_until, beat, queries, attempts, cancelled, serving, peers, traffic }
     }
 
     pub fn hello(&self) -> Hello {
@@ -108,7 +114,7 @@ impl Machine {
         match order {
             Order::Seal { query, manifest } => {
                 let open = self.queries.entry(query).or_default();
-                open.manifests.insert(manifest.exchange, manifest);
+                open.inputs.manifests.insert(manifest.exchange, manifest);
             }
             Order::Cancel { query, attempt } => self.cancel(|id| id == (query, attempt)),
             Order::Close { query } => {
@@ -121,53 +127,72 @@ impl Machine {
     }
 
     fn cancel(&mut self, doomed: impl Fn((QueryId, AttemptId)) -> bool) {
-        self.cancelled.extend(self.attempts.extract_if(.., |it| doomed(it.id)).map(|it| it.id));
+        self.cancelled.extend(self.attempts.extract_if(.., |it| doomed(it.id)));
     }
 
-    pub fn start(&mut self, task: Task, case: Option<&Case>, now: Duration) {
-        let id = (task.query, task.attempt);
-        let Some(case) = case else { return self.cancelled.push(id) };
+    pub fn start(&mut self, task: Task, case: Option<&mut Case>, now: Duration) {
+        let attempt =
+            Attempt { id: (task.query, task.attempt), stage: task.stage, ..Attempt::default() };
+        let Some(case) = case else { return self.cancelled.push(attempt) };
         let open = self.queries.entry(task.query).or_default();
         open.due = now + task.due.min(Duration::from_secs(1));
-        let mut pricing =
-            Pricing { open, own: self.id as usize, work: TASK, calls: HashMap::new() };
-        let finished = pricing.price(&task, case);
-        let mut to_call: Vec<_> = pricing.calls.into_iter().collect();
+        let Price { computing, receiving, mut requests, finished } =
+            price(&task, case, &mut open.inputs, self.id as usize);
         let first = task.attempt.0 as usize * 7919;
-        to_call.sort_by_key(|call| (call.0 + first).wrapping_mul(0x9E37_79B9_7F4A_7C15));
-        let (calls, deadline) = (to_call.len(), pricing.open.deadline(now));
-        let work = pricing.work + CALL * calls as f64;
-        let attempt = Attempt { id, work, to_call, calls, deadline, ..Attempt::default() };
-        self.attempts.push(Attempt { finished, ..attempt });
+        requests.sort_by_key(|it| (it.holder + first).wrapping_mul(0x9E37_79B9_7F4A_7C15));
+        let work = computing + receiving * self.peers.cost_factor(requests.len());
+        let (fetch, deadline) = (Fetch::new(requests), open.deadline(now));
+        self.attempts.push(Attempt { work, fetch, deadline, finished, ..attempt });
     }
 
     /// Serves its callers in turn. Returns how much of `time` that took.
-    fn serve(&mut self, time: f64, answered: &mut Vec<Call>) -> f64 {
-        let mut left = time;
+    fn serve(&mut self, time: f64, speed: f64, answered: &mut Vec<Call>) -> f64 {
+        let factor = self.peers.cost_factor(0);
+        let mut left = time / factor;
         while left > 0.0
             && let Some(mut call) = self.serving.pop_front()
         {
             let turn = call.left.min(left);
             (call.left, left) = (call.left - turn, left - turn);
-            if call.left > 0.0 { self.serving.push_back(call) } else { answered.push(call) }
+            let traffic = self.traffic.entry(call.attempt.0).or_default();
+            traffic.cpu += on_the_clock(turn * factor, speed);
+            if call.left > 0.0 {
+                self.serving.push_back(call);
+            } else {
+                traffic.sent += call.bytes();
+                answered.push(call);
+            }
         }
-        time - left
+        time - left * factor
     }
 
-    fn call(&mut self, made: &mut Vec<(usize, Call)>) {
+    fn call(&mut self, now: Duration, made: &mut Vec<Call>) {
+        let reader = self.id as usize;
         for it in &mut self.attempts {
-            while it.calls - it.answered - it.to_call.len() < CALLS_AT_ONCE
-                && let Some((holder, left)) = it.to_call.pop()
-            {
-                made.push((holder, Call { reader: self.id as usize, attempt: it.id, left }));
+            it.fetch.read_up_to(it.done / it.work, now);
+            while let Some(request) = it.fetch.next_call(now) {
+                self.peers.meet(request.holder, now);
+                made.push(Call { reader, attempt: it.id, request, left: request.work });
             }
         }
     }
 
-    fn compute(&mut self, time: f64, now: Duration) {
+    fn receive(&mut self, call: &Call) {
+        let (query, holder) = (call.attempt.0, call.request.holder);
+        let attempts = self.attempts.iter_mut().filter(|it| it.id == call.attempt);
+        attempts.for_each(|it| it.fetch.answer(holder));
+        if let Some(open) = self.queries.get_mut(&query) {
+            let traffic = self.traffic.entry(query).or_default();
+            traffic.received += call.bytes();
+            traffic.peers += u64::from(open.read_from.insert(holder));
+        }
+    }
+
+    fn compute(&mut self, time: f64, speed: f64, now: Duration) {
         let able = self.attempts.iter_mut().filter(|it| it.done < it.fetched());
         let Some(attempt) = able.min_by_key(|it| it.deadline) else { return };
         attempt.done += time;
+        attempt.cpu += on_the_clock(time, speed);
         attempt.finished.counts.busy += STEP;
         if let Some(open) = self.queries.get_mut(&attempt.id.0) {
             open.due += 5 * STEP;
@@ -177,26 +202,48 @@ impl Machine {
 
     fn report(&mut self, now: Duration, events: &mut Vec<Event>) {
         let mut send = |report| events.push(Event::Reported { worker: WorkerId(self.id), report });
-        for (query, attempt) in self.cancelled.drain(..) {
-            send(Report::Ended {
-                query,
-                attempt,
-                outcome: Err(Failure::Cancelled),
-                usage: Box::default(),
-            });
-        }
-        for it in self.attempts.extract_if(.., |it| it.done >= it.work && it.answered == it.calls) {
-            send(Report::Ended {
-                query: it.id.0,
-                attempt: it.id.1,
-                outcome: Ok(it.finished),
-                usage: Box::default(),
-            });
+        let cancelled = self.cancelled.drain(..).map(|it| (it, false));
+        let finished = self.attempts.extract_if(.., |it| it.has_finished()).map(|it| (it, true));
+        for (it, has_finished) in cancelled.chain(finished) {
+            let (query, attempt) = it.id;
+            let usage = Box::new(it.usage(self.traffic.remove(&query).unwrap_or_default()));
+            let outcome = if has_finished { Ok(it.finished) } else { Err(Failure::Cancelled) };
+            send(Report::Ended { query, attempt, outcome, usage });
         }
         if (now.as_millis() as u32 + self.id).is_multiple_of(self.beat.as_millis() as u32) {
-            let running = self.attempts.iter().map(|it| (it.id.0, it.id.1, it.counts()));
-            send(Report::Heartbeat(Heartbeat { running: running.collect(), ..Default::default() }));
+            self.peers.forget_old(now);
+            send(Report::Heartbeat(Self::heartbeat(&self.attempts, &mut self.traffic, now)));
         }
+    }
+
+    fn heartbeat(
+        attempts: &[Attempt],
+        traffic: &mut BTreeMap<QueryId, TrafficUsage>,
+        now: Duration,
+    ) -> Heartbeat {
+        let slow = attempts
+            .iter()
+            .flat_map(|it| it.fetch.slow_holders(now).map(|holder| (it.id.0, holder.to_string())));
+        let usage = std::mem::take(traffic)
+            .into_iter()
+            .map(|(query, traffic)| (query, Usage { traffic, ..Usage::default() }));
+        Heartbeat {
+            running: attempts.iter().map(|it| (it.id.0, it.id.1, it.counts())).collect(),
+            slow_sources: slow.collect(),
+            usage: usage.collect(),
+            ..Heartbeat::default()
+        }
+    }
+}
+
+/// How long `work` takes a machine of this speed.
+fn on_the_clock(work: f64, speed: f64) -> Duration {
+    Duration::from_nanos((work / speed) as u64)
+}
+
+impl Call {
+    fn bytes(&self) -> Bytes {
+        Bytes(self.request.rows_sent as u64 * ROW_BYTES)
     }
 }
 
@@ -210,7 +257,19 @@ impl Open {
 impl Attempt {
     /// How much of its work it has the rows for.
     fn fetched(&self) -> f64 {
-        self.work * (self.answered + 1) as f64 / (self.calls + 1) as f64
+        self.work * (self.fetch.answered() + 1) as f64 / (self.fetch.calls() + 1) as f64
+    }
+
+    fn has_finished(&self) -> bool {
+        self.done >= self.work && self.fetch.answered() == self.fetch.calls()
+    }
+
+    /// All of its time is put down to its first step.
+    fn usage(&self, traffic: TrafficUsage) -> Usage {
+        let steps = vec![StepUsage { time: self.cpu, cpu: self.cpu, ..StepUsage::default() }];
+        let used =
+            AttemptUsage { steps, busy: self.finished.counts.busy, ..AttemptUsage::default() };
+        Usage { attempts: vec![(self.id.1, self.stage, used)], traffic, ..Usage::default() }
     }
 
     fn counts(&self) -> Counts {
@@ -223,105 +282,5 @@ impl Attempt {
         });
         let (source, shuffled) = (Rows(part(all.source.0)), Bytes(part(all.shuffled.0)));
         Counts { source, shuffled, joins: joins.collect(), ..Counts::default() }
-    }
-}
-
-/// Adds up what a task costs its own machine, and each holder.
-struct Pricing<'a> {
-    open: &'a mut Open,
-    own: usize,
-    work: f64,
-    calls: HashMap<usize, f64>,
-}
-
-impl Pricing<'_> {
-    fn price(&mut self, task: &Task, case: &Case) -> Finished {
-        let mut rows: f64 = task.slice.pieces.iter().map(|piece| self.read_piece(piece)).sum();
-        let mut shuffled = rows;
-        if let Source::Scan(scan) = &task.fragment.source {
-            (rows, shuffled) = (rows * case.passing[scan.table.index()], 0.0);
-        }
-        let mut counts = Counts { source: Rows(rows.ceil() as u64), ..Counts::default() };
-        for step in &task.fragment.steps {
-            match step {
-                Step::Join(join) => {
-                    let side = join.build.side.iter();
-                    match join.build.broadcast {
-                        Some(id) if !self.open.built.insert(id) => {}
-                        Some(_) => side.for_each(|blocks| _ = self.read(blocks)),
-                        None => side
-                            .filter_map(|blocks| blocks.within(&task.slice.buckets))
-                            .for_each(|blocks| shuffled += self.read(&blocks)),
-                    }
-                    self.work += rows * JOIN;
-                    let probed = Rows(rows as u64);
-                    rows *=
-                        join.build.size.rows.0 as f64 / case.domains[join.keys[0].build.index()];
-                    let yielded = Rows(rows as u64);
-                    counts.joins.push(JoinCounts {
-                        join: join.id,
-                        probed,
-                        yielded,
-                        ..JoinCounts::default()
-                    });
-                }
-                Step::Apply(Operator::PartialAggregate(_) | Operator::FinalAggregate(_)) => {
-                    rows = 1.0
-                }
-                Step::Apply(_) => {}
-            }
-        }
-        let sink = &task.fragment.sink;
-        counts.written = Rows(rows.ceil() as u64);
-        counts.shuffled = Bytes(shuffled as u64 * ROW_BYTES);
-        let rows = if sink.layout == Layout::Discarded { Rows(0) } else { counts.written };
-        self.work += rows.0 as f64 * MOVE;
-        let size = Size { rows, bytes: Bytes(rows.0 * ROW_BYTES) };
-        let outputs = vec![Output { exchange: sink.exchange, size, ..Output::default() }];
-        Finished { counts, outputs, inline_result: None }
-    }
-
-    fn read_piece(&mut self, piece: &Piece) -> f64 {
-        let part = match piece {
-            Piece::Blocks(blocks) => return self.read(blocks),
-            Piece::Rows(part) => part,
-        };
-        let rows = (part.rows.end - part.rows.start) as f64;
-        self.work += rows * SCAN;
-        let holders = part.file.stored.iter().flat_map(|it| &it.holders);
-        let holders = holders.map(|holder| holder.disk.0 as usize);
-        if let Some(first) = holders.min_by_key(|&holder| holder != self.own) {
-            self.fetch(first, rows);
-        }
-        rows
-    }
-
-    fn read(&mut self, blocks: &Blocks) -> f64 {
-        let share = match &blocks.selection {
-            Selection::Buckets(buckets) => buckets.len() as f64 / f64::from(BUCKETS),
-            Selection::Shares { buckets, shares, of } => {
-                (buckets.len() * shares.len()) as f64 / f64::from(BUCKETS) / f64::from(*of)
-            }
-            Selection::Keys { .. } => 1.0,
-        };
-        let manifest = self.open.manifests[&blocks.exchange].clone();
-        let mut held = vec![0.0; manifest.holders.len()];
-        let outputs = manifest.locate(&blocks.outputs).unwrap_or_default();
-        for output in outputs.iter().filter(|output| output.rows.0 > 0) {
-            held[output.holder as usize] += output.rows.0 as f64 * share;
-        }
-        for (holder, &rows) in manifest.holders.iter().zip(&held).filter(|it| *it.1 > 0.0) {
-            self.fetch(holder.parse().unwrap_or(self.own), rows);
-        }
-        let rows = held.iter().sum();
-        self.work += rows * JOIN;
-        rows
-    }
-
-    fn fetch(&mut self, holder: usize, rows: f64) {
-        if holder != self.own {
-            self.work += rows * MOVE;
-            *self.calls.entry(holder).or_insert(CALL) += rows * MOVE / 2.0;
-        }
     }
 }

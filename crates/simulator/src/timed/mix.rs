@@ -1,10 +1,12 @@
 //! Stored tables of the freight firm's proportions, and a few kinds of query over them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pivotwell_planner::query::{Column, Equality, JoinType, ListedFile, Query, Relation, Table};
 use pivotwell_protocol::{
-    Aggregate, Bytes, ColumnId, DiskId, File, FileId, Holder, Rows, Stored, TableId,
+    Aggregate, AttemptId, Bytes, ColumnId, DiskId, File, FileId, Holder, Piece, Rows, Stored,
+    TableId,
 };
 use rand::RngExt;
 
@@ -16,6 +18,8 @@ const ROW_GROUP: u64 = 262_144;
 const LARGEST_FILE: u64 = 12 * ROW_GROUP;
 /// A file's second copy is on one of so many disks after the first.
 const NEIGHBOURS: u32 = 8;
+/// In a skewed join, the last of so many parts of the largest table has only the hot key.
+const HOT_PART: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
@@ -29,6 +33,8 @@ pub enum Kind {
     Star,
     /// The two largest tables, shuffled.
     Join,
+    /// The same, with one key in all the rows of the largest table's last files.
+    LateSkew,
 }
 
 pub const PEAK_HOUR: [(Kind, u32); 5] = [
@@ -46,6 +52,27 @@ pub struct Case {
     pub passing: Vec<f64>,
     /// For each column, the number of values that it ranges over.
     pub domains: Vec<f64>,
+    /// The first table's files from this number on have only the hot key.
+    first_hot_file: Option<u64>,
+    /// How many rows of each attempt's output have the hot key.
+    pub hot_rows: BTreeMap<AttemptId, Rows>,
+}
+
+impl Case {
+    /// The share of the rows in these pieces of `table` that have the hot key.
+    pub fn hot_share(&self, table: TableId, pieces: &[Piece]) -> f64 {
+        let Some(first) = self.first_hot_file.filter(|_| table == TableId(0)) else { return 0.0 };
+        let (mut hot, mut all) = (0, 0);
+        for piece in pieces {
+            let Piece::Rows(part) = piece else { continue };
+            let rows = part.rows.end - part.rows.start;
+            all += rows;
+            if part.file.stored.as_ref().is_some_and(|it| it.id.part >= first) {
+                hot += rows;
+            }
+        }
+        hot as f64 / all.max(1) as f64
+    }
 }
 
 pub struct Tables {
@@ -75,11 +102,15 @@ impl Tables {
             Kind::Sieve => &[(&self.shipments, 1.0), (&self.depots, 0.05)],
             Kind::History => &[(&self.scans, 1.0), (&self.shipments, 1e-4), (&self.depots, 1.0)],
             Kind::Star => &[(&self.scans, 1.0), (&self.customers, 1.0), (&self.depots, 1.0)],
-            Kind::Join => &[(&self.scans, 1.0), (&self.shipments, 1.0)],
+            Kind::Join | Kind::LateSkew => &[(&self.scans, 1.0), (&self.shipments, 1.0)],
         };
         let query = counted_star(tables);
         let domains = query.columns.iter().filter_map(|column| column.distinct).collect();
-        (Case { kind, passing: tables.iter().map(|table| table.1).collect(), domains }, query)
+        let passing = tables.iter().map(|table| table.1).collect();
+        let first_hot = &self.scans[self.scans.len() - self.scans.len().div_ceil(HOT_PART)];
+        let stored = first_hot.file.stored.as_ref().filter(|_| kind == Kind::LateSkew);
+        let first_hot_file = stored.map(|it| it.id.part);
+        (Case { kind, passing, domains, first_hot_file, hot_rows: BTreeMap::new() }, query)
     }
 }
 

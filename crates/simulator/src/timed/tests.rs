@@ -48,3 +48,65 @@ fn a_lookup_does_not_wait_for_the_one_worker_that_it_was_sent_to() {
     let ended = std::iter::repeat_with(|| cluster.step()).flatten().next().unwrap();
     assert!(ended.took < Duration::from_secs(1), "{:?}", ended.took);
 }
+
+#[test]
+fn the_profile_counts_each_workers_bytes_peers_and_time() {
+    let rows = 3_000_000;
+    let mut cluster = cluster(16, rows);
+    let Ended { took, costs, .. } = cluster.alone(Kind::Join);
+    let workers = cluster.profile().unwrap().breakdown.workers;
+    let sent: u64 = workers.iter().map(|it| it.bytes_sent.0).sum();
+    let received: u64 = workers.iter().map(|it| it.bytes_received.0).sum();
+    // Both tables are shuffled, and one row in sixteen stays where it is.
+    let shuffled = (15 * (rows + rows / 3) * mix::ROW_BYTES) as f64;
+    for bytes in [sent, received] {
+        assert!((0.98..1.2).contains(&(bytes as f64 / shuffled)), "{bytes} of {shuffled}");
+    }
+    assert_eq!(workers.iter().map(|it| it.peers).collect::<Vec<_>>(), [15; 16]);
+    assert!((8 * took..16 * took).contains(&costs.cpu), "{:?} in {took:?}", costs.cpu);
+    assert_eq!(costs.outputs_discarded, 0);
+}
+
+#[test]
+fn only_the_skewed_join_has_its_hot_key_split() {
+    let plans = [Kind::Join, Kind::LateSkew].map(|kind| {
+        let mut cluster = cluster(32, 10_000_000);
+        cluster.alone(kind);
+        let stages = cluster.profile().unwrap().timeline.stages;
+        stages.iter().filter(|stage| stage.title.starts_with("join")).count()
+    });
+    assert_eq!(plans, [1, 2], "the hot bucket is a stage of its own");
+}
+
+#[test]
+fn readers_report_a_holder_that_has_become_slow_after_its_scans() {
+    let mut cluster = cluster(16, 30_000_000);
+    let query = cluster.next_query;
+    cluster.submit(Kind::Join);
+    while cluster.scheduler.profile(query).is_none_or(|it| it.timeline.stages.len() < 3) {
+        cluster.step();
+    }
+    cluster.machines[5].speed = 0.02;
+    let mut reported = std::collections::BTreeSet::new();
+    for _ in 0..5000 {
+        cluster.now += STEP;
+        let Cluster { machines, now, random, events, .. } = &mut cluster;
+        machine::step_all(machines, *now, random, events);
+    }
+    for event in cluster.events {
+        if let Event::Reported { report: Report::Heartbeat(heartbeat), .. } = event {
+            reported.extend(heartbeat.slow_sources.into_iter().map(|it| it.1));
+        }
+    }
+    assert_eq!(Vec::from_iter(reported), ["5"]);
+}
+
+/// The aim is that under 2% of the work is repeated, and no output discarded, when nothing fails.
+#[test]
+#[should_panic(expected = "healthy workers lost their outputs")]
+fn known_issue_uneven_machines_and_a_hot_key_raise_no_false_alarm() {
+    let mut cluster = Cluster::new(Setup { workers: 240, rows_a_worker: 30_000_000, seed: 0 });
+    let costs = cluster.alone(Kind::LateSkew).costs;
+    assert_eq!(costs.outputs_discarded, 0, "healthy workers lost their outputs");
+    assert!(costs.cpu_discarded < costs.cpu / 50, "{costs:?}");
+}
