@@ -37,7 +37,8 @@ pub fn describe_costs(breakdown: &Breakdown, totals: &Totals, elapsed: Duration)
     lines.extend(slowest.first().map(|_| "Slowest steps".to_owned()));
     lines.extend(slowest.iter().take(SLOWEST_STEPS).map(|step| {
         let stage = step.stage.map(|id| format!(" (stage {id})")).unwrap_or_default();
-        format!("  {:3.0}%  {}{stage}", 100.0 * step.seconds / all, step.title)
+        let share = format!("{:.0}%", 100.0 * step.seconds / all);
+        format!("  {share:<4} {}{stage}", step.title)
     }));
 
     let compared = workers
@@ -89,8 +90,9 @@ fn describe_step(step: &StepCosts) -> String {
     columns([time(step.seconds), time(step.cpu_seconds), rows, bytes, memory, spilled], &step.title)
 }
 
-fn columns(figures: [String; 6], title: &str) -> String {
-    format!("{}  {title}", figures.map(|figure| format!(" {figure:>10}")).concat())
+/// Indentation means nesting in the plans above, so every row begins at the same place.
+fn columns([time, others @ ..]: [String; 6], title: &str) -> String {
+    format!("    {time:<7}{}  {title}", others.map(|figure| format!(" {figure:>10}")).concat())
 }
 
 fn time(seconds: f64) -> String {
