@@ -60,24 +60,24 @@ All 100,000 seeds pass. They are model runs, with these events:
 
 | Event | Count | Event | Count |
 |---|---|---|---|
-| Changes confirmed | 640,440 | Failovers | 337,519 |
-| Answers checked | 1,484,329 | Restores in place | 198,407 |
-| Commits that change the set | 313,391 | Backups restored | 232,839 |
-| Disks emptied | 282,273 | Recoveries | 140,505 |
-| Zones lost | 41,141 | Acceptances | 68,617 |
-| Disks put back, and rolled back unseen | 107,611 and 42,090 | Retirements of an absent replica | 1,332 |
+| Changes confirmed | 643,369 | Failovers | 337,375 |
+| Answers checked | 1,487,813 | Restores in place | 198,636 |
+| Commits that change the set | 313,680 | Backups restored | 232,771 |
+| Disks emptied, and swapped | 233,044 and 25,194 | Recoveries | 141,404 |
+| Zones lost | 41,090 | Acceptances | 68,769 |
+| Disks put back, and rolled back unseen | 106,807 and 42,106 | Retirements of an absent replica | 1,364 |
 
-Each seed ends with a random backup and a recovery. That gave a proof in 85,144. It was refused in 13,982 in which too many disks had been destroyed, and in 874
-in which an unconfirmed commit had left two histories. In those 874 a replica still had every confirmed change.
+Each seed ends with a random backup and a recovery. That gave a proof in 85,803. It was refused in 13,341 in which too many disks had been destroyed, and in 856
+in which an unconfirmed commit had left two histories. In those 856 a replica still had every confirmed change.
 
 With one rule taken out, so many of the first 3,000 seeds fail. Each is kept as a test.
 
 | Taken out | Is | Seeds |
 |---|---|---|
-| The quorum: a commit waits for the replicas that serve | s44 | 341 |
-| The proof after a new run or a lapse | s45 | 5 |
-| The random ids: only numbers are compared | s46 | 50 |
-| The last look at the database | | 74 |
+| The quorum: a commit waits for the replicas that serve | s44 | 355 |
+| The proof after a new run or a lapse | s45 | 3 |
+| The random ids: only numbers are compared | s46 | 52 |
+| The last look at the database | | 65 |
 | The second step of a change of the set | | 2 |
 
 Its assumptions are the limits in `docs/catalog.md`. The damaged disks are never a quorum by themselves, except in the reckless fifth of the seeds, where any number is
@@ -96,7 +96,10 @@ emptied and only the answers are judged. A rollback that leaves no trace strikes
 - **An acceptance must reach every disk that is there, not only a quorum** (seed 40307). A disk outside the set kept an earlier accepted history, and later vouched for it. The
   first guess was that the simulation allowed too much damage. Narrowing that changed nothing, and was taken back.
 - **Workers that drain must hand over.** An existing test drains three of four, and its next change was refused. A replica that drains is now kept until it has left the set.
-- **Default names change with a container's host name.** A disk that comes back under another name now stands for its former one until the set has followed. The simulation has no renames.
+- **Default names change with a container's host name.** A disk that comes back under another name now stands for its former one until the set has followed.
+  The simulation does not model that.
+- **A stranger's disk could vouch under a member's name**, and a recovery then lost a confirmed change. A tester found it. A disk now remembers under which name it was told.
+- **`pivotwell cluster` with fewer workers than before could change nothing**, as the same tester found. Its count of workers is now the administrator's word.
 - **A wrong guess:** p54 was put down to a recovery that did not wait for workers. A test of that passed on the old program. The real cause was s44's: the change had been
   confirmed while the first workers were still joining, so it was on no disk, and the refusal was right.
 - **A folder that is copied back can be noticed**, by its commit id's time of change. Such a disk no longer vouches while a replica is silent.

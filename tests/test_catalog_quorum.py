@@ -54,6 +54,11 @@ def kill(cluster: Cluster, workers: list[Node]) -> None:
     wait_until(lambda: cluster.active_workers() == left, "the coordinator to miss them")
 
 
+def rename(worker: Node, name: str) -> None:
+    worker.command = [name if it == worker.name else it for it in worker.command]
+    worker.name = name
+
+
 def roll_back_in_place(cluster: Cluster, old) -> None:
     for log in cluster.folder.glob("catalog.db-*"):
         log.unlink()
@@ -153,8 +158,7 @@ def test_disks_that_all_come_back_under_new_names_keep_their_replicas(tmp_path, 
         if coordinator != "runs":
             cluster.restart(cluster.coordinator, empty_disk=True)
         for worker in cluster.workers:
-            old, worker.name = worker.name, f"new-{worker.name}"
-            worker.command = [worker.name if it == old else it for it in worker.command]
+            rename(worker, f"new-{worker.name}")
             cluster.restart(worker)
         await_workers(cluster, 3)
         if coordinator == "has a backup":
@@ -162,6 +166,49 @@ def test_disks_that_all_come_back_under_new_names_keep_their_replicas(tmp_path, 
         run(cluster, "INSERT INTO t VALUES (2)")
         await_replicas(cluster, cluster.workers)
         assert run(cluster, "SELECT sum(n) FROM t") == [(3,)]
+
+
+def test_a_disk_does_not_vouch_under_the_name_of_a_replica_that_it_never_was(tmp_path):
+    with started(tmp_path, workers=6) as cluster:
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        members = [it for it in cluster.workers if it.name in replicas(cluster)]
+        (stranger,) = [it for it in cluster.workers if it not in members]
+        wait_until((stranger.dir / "tables/stamp").read_text, "it to learn a commit")
+        backup, told, missed = back_up(cluster), members[:3], members[3:]
+        kill(cluster, [*missed, stranger])
+        run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
+        replace_catalog(cluster, backup)
+        rename(stranger, told[0].name)
+        cluster.restart(cluster.coordinator, empty_disk=True)
+        for worker in [*missed, stranger]:
+            cluster.restart(worker)
+        await_workers(cluster, 3)
+        assert state_of(cluster, SOON + "SELECT * FROM v") == "57014"
+        cluster.restart(told[1])
+        await_workers(cluster, 4)
+        assert run(cluster, RECOVER) == []
+        assert run(cluster, "SELECT * FROM v") == [(2,)]
+
+
+def test_replicas_that_swap_their_names_still_prove_the_catalog(tmp_path):
+    with started(tmp_path) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        kill_all(cluster)
+        for worker, name in zip(cluster.workers, reversed(replicas(cluster)), strict=True):
+            rename(worker, name)
+        for node in cluster.nodes:
+            cluster.restart(node, empty_disk=node is cluster.coordinator)
+        await_workers(cluster, 2)
+        run(cluster, "INSERT INTO t VALUES (2)")
+        assert run(cluster, "SELECT sum(n) FROM t") == [(3,)]
+
+
+@pytest.mark.parametrize("counts", [(4, 2, 4), (4, 1, 3), (8, 2, 1)])
+def test_a_local_cluster_may_be_started_with_another_number_of_workers(tmp_path, counts):
+    for turn, workers in enumerate(counts):
+        with started(tmp_path, workers=workers, catalog="sqlite") as cluster:
+            run(cluster, f"CREATE VIEW v{turn} AS SELECT {turn}")
+            assert run(cluster, "SELECT * FROM v0") == [(0,)]
 
 
 def test_a_cluster_shrinks_to_one_worker_by_retirements(tmp_path):

@@ -65,6 +65,8 @@ struct Shared {
     started: Instant,
     /// How long a disk may be away before its copies are made again.
     repair_after: Duration,
+    /// How many workers `pivotwell cluster` has started with this coordinator.
+    cluster_workers: Option<usize>,
     disk_registry: watch::Sender<DiskRegistry>,
     /// Held from a look at the workers until the disk registry shows it.
     looking: Mutex<()>,
@@ -106,6 +108,7 @@ impl Storage {
         driver: Driver,
         dir: &Path,
         repair_after: Duration,
+        cluster_workers: Option<usize>,
     ) -> Result<Self> {
         let (writes, listings, reporting, has_lease, underway, round_wanted) = Default::default();
         catalog.require_proof();
@@ -123,6 +126,7 @@ impl Storage {
             workers: Client::new(tokio::runtime::Handle::current()),
             started: Instant::now(),
             repair_after,
+            cluster_workers,
             disk_registry: watch::Sender::default(),
             looking: Mutex::default(),
             writes,

@@ -77,7 +77,7 @@ pub fn stored_bytes(dir: &Path) -> Bytes {
 }
 
 impl Folder {
-    pub fn open(dir: &Path, budget: Arc<Disk>) -> io::Result<Self> {
+    pub fn open(dir: &Path, worker: &str, budget: Arc<Disk>) -> io::Result<Self> {
         let path = dir.join(FOLDER);
         // The worker has locked `dir`, but this may be a link to the folder of another.
         let lock = fs::create_dir_all(&path).and_then(|()| File::open(&path))?;
@@ -92,7 +92,7 @@ impl Folder {
         let identity = absent_is_fine(fs::read(path.join(IDENTITY)))?;
         let identity = u64::from_str_radix(String::from_utf8_lossy(&identity).trim(), 16);
         let disk = DiskId(identity.unwrap_or_else(|_| rand::random()));
-        let last_commit = Mutex::new(LastCommit::read(&path)?);
+        let last_commit = Mutex::new(LastCommit::read(&path, worker)?);
         let (copies, fence) = (Mutex::default(), rand::random::<u64>().into());
         let replica = ReplicaFile::new(dir, budget.clone());
         let folder = Self { disk, replica, path, budget, copies, last_commit, fence, _lock: lock };
@@ -409,7 +409,7 @@ mod tests {
     use super::*;
 
     fn open(dir: &Path) -> Folder {
-        Folder::open(dir, Disk::new(Bytes::mib(1))).unwrap()
+        Folder::open(dir, "a", Disk::new(Bytes::mib(1))).unwrap()
     }
 
     #[test]
@@ -440,7 +440,7 @@ mod tests {
         let commit = |revision| CommitId { revision, epoch: EpochId(u64::MAX) };
         [7, 3].into_iter().for_each(|revision| before.remember(commit(revision), &[]).unwrap());
         let disk = before.disk;
-        assert!(Folder::open(dir.path(), Disk::new(Bytes::mib(1))).is_err());
+        assert!(Folder::open(dir.path(), "a", Disk::new(Bytes::mib(1))).is_err());
         drop(before);
 
         let after = open(dir.path());

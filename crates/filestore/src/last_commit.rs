@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use pivotwell_formats::storage::dated;
 use pivotwell_protocol::{CommitId, EpochId, ReplicaStatus};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folder::absent_is_fine;
 
-/// The revision, the epoch and the time of writing, in hexadecimal.
+/// The revision, the epoch, the time of writing and a hash of the worker's name, in hexadecimal.
 const COMMIT_ID: &str = "stamp";
 /// One worker's name on each line.
 const REPLICA_SET: &str = ".pivotwell-replica-set";
@@ -24,10 +25,13 @@ pub struct LastCommit {
     id: Option<CommitId>,
     replica_set: Vec<String>,
     was_put_back: bool,
+    /// Hashes of the worker's name: now, and when the disk was last told.
+    name: u64,
+    told_as: u64,
 }
 
 impl LastCommit {
-    pub fn read(folder: &Path) -> io::Result<Self> {
+    pub fn read(folder: &Path, worker: &str) -> io::Result<Self> {
         let text = |name| {
             let bytes = absent_is_fine(fs::read(folder.join(name)));
             bytes.map(|it| String::from_utf8_lossy(&it).into_owned())
@@ -38,13 +42,15 @@ impl LastCommit {
         let id = numbers
             .first_chunk()
             .map(|&[revision, epoch]| CommitId { revision, epoch: EpochId(epoch) });
-        // Earlier versions wrote no time.
+        // Earlier versions wrote neither a time nor a name.
         let was_put_back = match numbers.get(2).copied().map(Duration::from_micros) {
             Some(written) => !dated::is_untouched(&folder.join(COMMIT_ID).metadata()?, written),
             None => false,
         };
         let replica_set = text(REPLICA_SET)?.lines().map(str::to_owned).collect();
-        Ok(Self { folder: folder.to_owned(), id, replica_set, was_put_back })
+        let name = xxh3_64(worker.as_bytes()) >> 32;
+        let told_as = numbers.get(3).copied().unwrap_or(name);
+        Ok(Self { folder: folder.to_owned(), id, replica_set, was_put_back, name, told_as })
     }
 
     pub fn id(&self) -> Option<CommitId> {
@@ -57,6 +63,7 @@ impl LastCommit {
             last_commit: replica.head.map(|head| head.commit).max(self.id),
             replica_set: self.replica_set.clone(),
             was_put_back: self.was_put_back,
+            was_renamed: self.told_as != self.name,
             ..replica
         }
     }
@@ -72,7 +79,7 @@ impl LastCommit {
                     .write_all(replica_set.join("\n").as_bytes())?;
                 self.replica_set = replica_set.to_vec();
             }
-            (self.id, self.was_put_back) = (Some(id), false);
+            (self.id, self.was_put_back, self.told_as) = (Some(id), false, self.name);
         }
         self.write()
     }
@@ -83,7 +90,9 @@ impl LastCommit {
         let line = |now: Duration| {
             // A file that has been put back must still look so after the next start.
             let written = if self.was_put_back { 0 } else { now.as_micros() };
-            let line = |id: CommitId| format!("{:016x} {} {written:016x}\n", id.revision, id.epoch);
+            let line = |id: CommitId| {
+                format!("{:016x} {} {written:016x} {:08x}\n", id.revision, id.epoch, self.told_as)
+            };
             self.id.map(line).unwrap_or_default()
         };
         dated::write(&file, line).map(|()| file)
@@ -97,7 +106,7 @@ mod tests {
     #[test]
     fn a_file_that_is_put_back_shows_so_until_the_disk_is_told_again() {
         let dir = tempfile::tempdir().unwrap();
-        let read = || LastCommit::read(dir.path()).unwrap();
+        let read = || LastCommit::read(dir.path(), "a").unwrap();
         let (id, set) =
             (CommitId { revision: 7, epoch: EpochId(u64::MAX) }, ["a".into(), "b".into()]);
         read().advance(id, &set).unwrap();
@@ -113,10 +122,23 @@ mod tests {
     }
 
     #[test]
+    fn a_disk_shows_a_new_name_until_it_is_told_under_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let read = |worker| LastCommit::read(dir.path(), worker).unwrap();
+        let was_renamed = |worker| read(worker).describe(ReplicaStatus::default()).was_renamed;
+        let id = CommitId { revision: 7, epoch: EpochId(1) };
+        read("a").advance(id, &[]).unwrap();
+        read("b").write().unwrap();
+        assert_eq!(["a", "b"].map(was_renamed), [false, true]);
+        read("b").advance(id, &[]).unwrap();
+        assert_eq!(["a", "b"].map(was_renamed), [true, false]);
+    }
+
+    #[test]
     fn the_file_of_an_earlier_version_is_read() {
         let dir = tempfile::tempdir().unwrap();
         fs::write(dir.path().join(COMMIT_ID), "000000000000001f 00000000000000ff\n").unwrap();
-        let last = LastCommit::read(dir.path()).unwrap();
+        let last = LastCommit::read(dir.path(), "a").unwrap();
         assert_eq!(last.id, Some(CommitId { revision: 31, epoch: EpochId(255) }));
         assert!(!last.was_put_back);
     }

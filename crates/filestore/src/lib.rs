@@ -61,6 +61,7 @@ impl FileStore {
     /// `background_rate` a second.
     pub fn open(
         dir: &Path,
+        worker: &str,
         budget: Arc<Disk>,
         peers: Client,
         network: Handle,
@@ -70,7 +71,7 @@ impl FileStore {
             let message = format!("cannot keep tables in {}: {cause}", dir.display());
             Error::new(SqlState::IO_ERROR, message)
         };
-        let folder = Folder::open(dir, budget).map_err(unusable)?;
+        let folder = Folder::open(dir, worker, budget).map_err(unusable)?;
         let throttle = Arc::new(Throttle::new(background_rate));
         let (run, unanswered) = (rand::random(), Mutex::default());
         let shared = Arc::new(Shared { folder, run, peers, network, throttle, unanswered });

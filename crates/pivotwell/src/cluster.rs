@@ -182,9 +182,13 @@ impl Cluster {
 
     fn spawn(&mut self, role: Role) -> Result<usize> {
         let before = self.processes.len();
+        // Not a part of the command, since it is true only of this start: workers may be added by hand.
+        let workers = self.description.nodes.iter().filter(|it| it.role == Role::Worker).count();
+        let variables = [("PIVOTWELL_CLUSTER_WORKERS", workers.to_string())];
         for node in self.description.nodes.iter_mut().filter(|node| node.role == role) {
-            let process = Process::spawn(&node.command, &log_file(&self.dir, &node.name))
-                .with_context(|| format!("could not start {}", node.name))?;
+            let process =
+                Process::spawn(&node.command, &variables, &log_file(&self.dir, &node.name))
+                    .with_context(|| format!("could not start {}", node.name))?;
             node.pid = process.pid();
             self.processes.push(process);
         }

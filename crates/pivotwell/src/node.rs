@@ -71,6 +71,9 @@ pub struct CoordinatorFlags {
         default_value_t = 10
     )]
     repair_after_seconds: u32,
+    /// How many workers `pivotwell cluster` starts with it.
+    #[arg(long, env = "PIVOTWELL_CLUSTER_WORKERS", hide = true)]
+    cluster_workers: Option<usize>,
     /// A folder, an s3://bucket/prefix or an Iceberg catalog that SQL may reach. May repeat.
     #[arg(long, env = "PIVOTWELL_ALLOW_PATH", value_name = "PATH", value_delimiter = ',')]
     allow_path: Vec<PathBuf>,
@@ -180,6 +183,7 @@ pub async fn run_coordinator(flags: CoordinatorFlags) -> Result<()> {
         workers: flags.listen,
         http: flags.http,
         console: flags.operations.console(),
+        cluster_workers: flags.cluster_workers,
         repair_after: Duration::from_secs(flags.repair_after_seconds.into()),
         retention: flags.operations.retention(),
         auto_analyze: flags.operations.auto_analyze,

@@ -206,6 +206,8 @@ pub struct ReplicaStatus {
     pub replica_set: Vec<String>,
     /// Its folder has been put back from a copy since it was last told, so it may have forgotten more.
     pub was_put_back: bool,
+    /// Its worker had another name when it was last told, so it knows nothing of what this name was sent.
+    pub was_renamed: bool,
     /// How far its replica goes without a gap.
     pub head: Option<ReplicaMark>,
     /// So many records follow its snapshot that a new one should take their place.
@@ -263,6 +265,11 @@ impl ReplicaStatus {
     /// Whether its replica has the commit, given that the catalog has all of [`Self::commits`].
     pub fn has(&self, commit: CommitId) -> bool {
         self.head.is_some_and(|head| head.commit.revision >= commit.revision)
+    }
+
+    /// Whether it must be told of the last commit again before it can vouch for a catalog.
+    pub fn is_suspect(&self) -> bool {
+        self.was_put_back || self.was_renamed
     }
 
     /// All that it remembers, the latest first.

@@ -17,7 +17,7 @@ use crate::{Epochs, ReplicaSet};
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Report {
     Silent,
-    /// It holds no commit id, so it may have forgotten any.
+    /// It holds no commit id that it was told under this name, so it may lack any.
     Empty,
     /// The catalog has its last commit, but its folder has been put back from a copy.
     PutBack,
@@ -69,9 +69,19 @@ impl Report {
         match status.last_commit {
             _ if epochs.first_unknown(status).is_some() => Self::Ahead,
             None => Self::Empty,
+            Some(_) if status.was_renamed => Self::Empty,
             Some(_) if status.was_put_back => Self::PutBack,
             Some(_) => Self::Agrees,
         }
+    }
+
+    /// What a disk says for a name that it had before. Another disk may have had that name since, and
+    /// taken later commits, so it is no better than a copy that has been put back.
+    pub fn for_former_name(status: &ReplicaStatus, epochs: &Epochs) -> Self {
+        Self::of(
+            &ReplicaStatus { was_renamed: false, was_put_back: true, ..status.clone() },
+            epochs,
+        )
     }
 }
 

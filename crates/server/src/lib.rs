@@ -66,6 +66,8 @@ pub struct Config {
     pub catalog: String,
     /// How long a worker may be away before the copies that it holds are made again.
     pub repair_after: Duration,
+    /// How many workers `pivotwell cluster` starts with it. Any more of an earlier start are gone.
+    pub cluster_workers: Option<usize>,
     /// SQL reaches no file or bucket outside these.
     pub allow_paths: Vec<PathBuf>,
 }
@@ -110,8 +112,13 @@ async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result<()>
             "make a new backup: RECOVER CATALOG cannot use those from before the upgrade"
         );
     }
-    let storage =
-        Storage::start(catalog.clone(), driver.clone(), &config.dir, config.repair_after)?;
+    let storage = Storage::start(
+        catalog.clone(),
+        driver.clone(),
+        &config.dir,
+        config.repair_after,
+        config.cluster_workers,
+    )?;
     let engine =
         Arc::new(Engine::new(tables.clone(), driver, storage, listeners, logins, sandboxes)?);
     peers::start(engine.clone(), id)?;

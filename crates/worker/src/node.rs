@@ -78,8 +78,14 @@ impl Node {
         let remote = flight::Client::new(network.handle.clone()).keeping(most_peers(config.memory));
         let remote = remote.counting(network.traffic.clone());
         let (peers, sockets) = (remote.clone(), network.handle.clone());
-        let stored =
-            FileStore::open(&config.dir, disk.clone(), peers, sockets, config.repair_rate)?;
+        let stored = FileStore::open(
+            &config.dir,
+            &config.name,
+            disk.clone(),
+            peers,
+            sockets,
+            config.repair_rate,
+        )?;
         let folders = Arc::new(Folders::new(&config.allow_paths));
         let buckets = Arc::new(Buckets::new(&config.allow_paths)?);
         let kept = MemoryConsumer::new("kept bytes").register(&(pool.clone() as _));

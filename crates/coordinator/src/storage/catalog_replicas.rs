@@ -206,7 +206,7 @@ impl Storage {
     /// Most replicas need the same record. A snapshot is large, so it is neither waited for nor kept.
     ///
     /// Only a proven catalog makes one, since the disk that takes it vouches for that catalog. For the
-    /// same reason a disk that has been emptied or put back gets one that is made after it has joined.
+    /// same reason a disk that has been emptied, put back or renamed gets one that is made after it has joined.
     fn record_for(
         &self,
         disk: &ReplicaStatus,
@@ -215,7 +215,7 @@ impl Storage {
     ) -> Result<Arc<ReplicaRecord>> {
         let catalog = &self.0.catalog;
         let make = || catalog.while_proven(|| catalog.replica_record(disk.head)).map(Arc::new);
-        let Some(head) = disk.head.filter(|_| may_reuse && !disk.was_put_back) else {
+        let Some(head) = disk.head.filter(|_| may_reuse && !disk.is_suspect()) else {
             return make();
         };
         let mut last = self.0.last_record.lock();

@@ -173,7 +173,8 @@ impl Storage {
         });
         let (period, set) = looking.await?;
         let members = self.0.disk_registry.borrow().members.clone().into_values();
-        let asked = members.filter(|it| it.live && it.is_heard() && it.is_in(&set));
+        let asked = members
+            .filter(|it| it.live && it.is_heard() && (it.is_in(&set) || it.replica.was_renamed));
         let mut asking = FuturesUnordered::from_iter(asked.map(async |member| {
             let reply = self.0.workers.ask(&member.holder, FileRequest::DescribeReplica);
             (member.holder.disk, clock::timeout(FOR_ALL_DISKS, reply).await)
@@ -212,9 +213,16 @@ impl Storage {
             let status = answers.get(disk).or(earlier);
             let report = status.map_or(Report::Silent, |it| Report::of(it, &epochs));
             reports.insert(member.holder.name.clone(), report);
-            // Another disk may have had its former name meanwhile, and taken later commits.
-            let as_former = if report == Report::Agrees { Report::PutBack } else { report };
-            reports.extend(member.former_name.clone().map(|name| (name, as_former)));
+        }
+        for (disk, status) in answers {
+            let listed = manifests.disks.get(disk).map(|it| it.holder.name.clone());
+            let Some(member) = members.get(disk) else { continue };
+            let listed = listed.filter(|it| status.was_renamed && *it != member.holder.name);
+            if let Some(former) = member.former_name.clone().or(listed)
+                && matches!(reports.get(&former), None | Some(Report::Silent | Report::Empty))
+            {
+                reports.insert(former, Report::for_former_name(status, &epochs));
+            }
         }
         for (disk, member) in &members {
             let found = answers.get(disk).and_then(|it| epochs.first_unknown(it));

@@ -87,7 +87,9 @@ impl Storage {
                     clock::timeout(FOR_A_SLOW_REPLICA, waiting).await;
                 }
             }
-            let Some(next) = set.next(&self.candidates(&set, last)).filter(|_| may_change) else {
+            let next =
+                set.next(&self.candidates(&set, last)).or_else(|| self.without_removed(&set));
+            let Some(next) = next.filter(|_| may_change) else {
                 if last.is_none_or(|last| self.is_on_a_quorum(last, &set)) {
                     self.blocking(move |it| it.record_locally(last)).await?;
                 }
@@ -103,6 +105,21 @@ impl Storage {
             }
         }
         Ok(())
+    }
+
+    /// `pivotwell cluster` may be started with fewer workers than before. That is the administrator's
+    /// word that the others are gone. It numbers its workers from `worker-0`.
+    fn without_removed(&self, set: &ReplicaSet) -> Option<ReplicaSet> {
+        let (count, disk_registry) = (self.0.cluster_workers?, self.0.disk_registry.borrow());
+        let number = |worker: &str| worker.strip_prefix("worker-")?.parse::<usize>().ok();
+        let serves_or_is_removed = |worker| match disk_registry.disk_of(worker) {
+            Some(member) => member.serves(),
+            None => number(worker).is_some_and(|it| it >= count),
+        };
+        let present = disk_registry.members.values().filter(|it| it.serves());
+        let present = Vec::from_iter(present.map(|it| Replica::from(&*it.holder)));
+        let has_removed = set.workers().any(|it| disk_registry.disk_of(it).is_none());
+        set.forced(&present).filter(|_| has_removed && set.workers().all(serves_or_is_removed))
     }
 
     /// All workers that have joined, and the members of `set` that are overdue without having done so.

@@ -459,7 +459,7 @@ impl Errands {
         let commit = epochs.last_commit();
         let calls = asked.inventories.iter().map(|(&disk, inventory)| {
             let (holder, known) = (asked.members[&disk].holder.clone(), &inventory.replica);
-            let is_behind = known.last_commit < commit || known.was_put_back;
+            let is_behind = known.last_commit < commit || known.is_suspect();
             let (delete, set_aside) = Default::default();
             (disk, Call { holder, inventory: inventory.serial, is_behind, delete, set_aside })
         });

@@ -31,10 +31,15 @@ enum Origin {
 
 impl Process {
     /// The process is killed when the calling thread ends, so call this on the main thread.
-    pub fn spawn(arguments: &[String], log: &Path) -> io::Result<Self> {
+    pub fn spawn(
+        arguments: &[String],
+        variables: &[(&str, String)],
+        log: &Path,
+    ) -> io::Result<Self> {
         // It has errors in full, and they may quote rows.
         let log = OpenOptions::new().create(true).append(true).mode(0o600).open(log)?;
         let mut command = Command::new(&arguments[0]);
+        command.envs(variables.iter().cloned());
         command.args(&arguments[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         // SAFETY: `prctl` is one system call, which allocates nothing and takes no lock.
         #[cfg(target_os = "linux")]

@@ -21,7 +21,8 @@ impl World {
                 self.zone_of(worker).into_iter().for_each(|it| self.workers[it].is_up = false)
             }
             31..36 => (0..self.workers.len()).for_each(|it| self.start(it)),
-            36..41 => self.empty(&[worker], false),
+            36..40 => self.empty(&[worker], false),
+            40 => self.swap_disks(worker),
             41..43 => {
                 let is_for_good = self.rng.random_bool(0.3);
                 self.empty(&self.zone_of(worker), is_for_good);
@@ -96,6 +97,19 @@ impl World {
                 self.destroy(number);
                 self.workers[number].is_lost_for_good |= is_for_good;
             }
+        }
+    }
+
+    /// Two workers come back with each other's disks.
+    fn swap_disks(&mut self, one: usize) {
+        let other = self.any_worker();
+        let is_left = |it: usize| !self.workers[it].is_lost_for_good;
+        if is_left(one) && is_left(other) && self.may_damage(&[one, other]) {
+            let disks = [other, one].map(|it| self.workers[it].disk.clone());
+            for (number, disk) in [one, other].into_iter().zip(disks) {
+                self.replace_disk(number, Disk { was_renamed: true, ..disk });
+            }
+            self.note("swapped disks", (one, other));
         }
     }
 

@@ -58,6 +58,7 @@ pub struct Disk {
     pub told: Option<CommitId>,
     pub replica: Option<Rc<Catalog>>,
     pub was_put_back: bool,
+    pub was_renamed: bool,
 }
 
 pub struct Worker {
@@ -117,13 +118,13 @@ impl Catalog {
 impl Disk {
     pub fn status(&self) -> ReplicaStatus {
         let head = self.replica.as_ref().and_then(|it| it.mark());
-        let (last_commit, was_put_back) = (self.told, self.was_put_back);
-        ReplicaStatus { last_commit, was_put_back, head, ..ReplicaStatus::default() }
+        let &Self { told: last_commit, was_put_back, was_renamed, .. } = self;
+        ReplicaStatus { last_commit, was_put_back, was_renamed, head, ..ReplicaStatus::default() }
     }
 
     pub fn remember(&mut self, commit: CommitId) {
         if self.told.is_none_or(|own| own.revision <= commit.revision) {
-            (self.told, self.was_put_back) = (Some(commit), false);
+            (self.told, self.was_put_back, self.was_renamed) = (Some(commit), false, false);
         }
     }
 
