@@ -4,10 +4,10 @@ import itertools
 
 import pytest
 
-from tests.bugs.test_sql import agree, cases, ours, referee, servers
+from tests.bugs.test_sql import agree, both_refuse, cases, ours, referee, servers
 from tests.bugs.test_statements import two_keys
 
-__all__ = ["agree", "ours", "referee", "servers"]
+__all__ = ["agree", "both_refuse", "ours", "referee", "servers"]
 
 _NUMBERS = itertools.count()
 LONG = "x" * 70
@@ -44,6 +44,13 @@ def test_q117_a_copied_number_keeps_its_scale(agree, sql):
     table = f"q117_copy_{next(_NUMBERS)}"
     agree(f"""CREATE TABLE {table} AS {sql} LIMIT 0;
         INSERT INTO {table} VALUES (12.1234567890123456789012); SELECT k::text FROM {table}""")
+
+
+def test_q117_an_item_of_an_array_of_one_width_keeps_it(agree, both_refuse):
+    agree("""CREATE TABLE items AS SELECT (ARRAY[c, c])[1] AS k, ARRAY[c] AS list FROM codes;
+        INSERT INTO items (k) VALUES ('b');
+        SELECT k, list::text, k = 'b', count(*) OVER (PARTITION BY k) FROM items ORDER BY 1, 2""")
+    both_refuse("INSERT INTO items (k) VALUES ('abcde')")
 
 
 USES = {

@@ -11,8 +11,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use pivotwell_catalog::{ColumnRule, Constraints, Layout, Rounding, TableDefinition};
 use pivotwell_dialect::{
-    BaseType, Modifier, SqlType, declared_types, folded, has_dimensions, padded_width,
-    with_dimensions,
+    BaseType, Modifier, SqlType, declared_types, folded, has_dimensions, with_dimensions,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
@@ -113,7 +112,7 @@ impl Creation {
                     .with_hint("Store now(), or cast it to time or text."));
             }
             let stored = stored_type(&name, field.data_type())?;
-            let declared = as_enforced(declared, field);
+            let declared = as_enforced(declared, field.data_type());
             let stored = match declared.modifier {
                 Modifier::None => at_full_precision(&stored),
                 _ => stored,
@@ -133,14 +132,11 @@ impl Creation {
     }
 }
 
-/// The type that a stored column is held to, if its values come in this `field`.
-fn as_enforced(declared: SqlType, field: &Field) -> SqlType {
-    let held = field.data_type();
+/// The type that a stored column is held to, if its values come in this Arrow type.
+fn as_enforced(declared: SqlType, held: &DataType) -> SqlType {
     let is_array = held.is_nested() && *held != plain_numeric();
     match declared.base {
         BaseType::Unknown => BaseType::Text.into(),
-        // Its values have their own spaces, or another width.
-        BaseType::Char if padded_width(field) != declared.padded_width() => BaseType::Char.into(),
         // No write checks the length of an array's items, or rounds them beyond what their Arrow type does.
         base if is_array && (base.is_text() || rounding(declared, held) != Rounding::ByType) => {
             base.into()

@@ -106,8 +106,6 @@ pub struct Outline {
     pub schema: SchemaRef,
     pub rows: Rows,
     pub bytes: pivotwell_protocol::Bytes,
-    /// Of each stored column, the precision and the scale that were declared, if its type does not show them.
-    pub digits: Vec<Option<(i16, i16)>>,
     /// That of an external table has no rules and no keys.
     pub layout: Layout,
 }

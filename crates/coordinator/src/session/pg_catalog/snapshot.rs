@@ -63,8 +63,6 @@ pub struct Relation {
     pub definition: Option<String>,
     pub rows: u64,
     pub bytes: u64,
-    /// Of each stored column, the precision and the scale that were declared, if its type does not show them.
-    pub digits: Vec<Option<(i16, i16)>>,
     /// One for each column of a stored table.
     pub rules: Vec<ColumnRule>,
     pub has_keys: bool,
@@ -106,7 +104,6 @@ impl Snapshot {
         for table in outlines.iter().filter(|it| is_readable(&it.name)) {
             let added = snapshot.add(NAMESPACES[1], &table.name, table.schema.clone());
             (added.rows, added.bytes) = (table.rows.0, table.bytes.0);
-            added.digits = table.digits.clone();
             added.rules = table.layout.rules.clone();
             added.has_keys = !table.layout.constraints.keys.is_empty();
         }
@@ -155,7 +152,6 @@ impl Snapshot {
             definition: None,
             rows: 0,
             bytes: 0,
-            digits: vec![],
             rules: vec![],
             has_keys: false,
             key: None,

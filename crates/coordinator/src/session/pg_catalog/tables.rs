@@ -15,7 +15,9 @@ use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::pg_catalog::{
     PG_CATALOG_TABLES, PgCatalogSchemaProvider, PgCatalogStaticTables, PgCatalogTable,
 };
-use pivotwell_dialect::{CATALOG, is_internal, macro_names, session_state};
+use pivotwell_dialect::{
+    CATALOG, Modifier, SqlType, is_internal, is_number, macro_names, session_state,
+};
 use pivotwell_protocol::{Error, Result};
 
 use super::snapshot::{NAMESPACES, OWNER, Relation, Snapshot};
@@ -255,12 +257,13 @@ fn attributes(snapshot: &Snapshot) -> Columns {
         relations.flat_map(|(oid, it)| it.schema.fields().iter().zip(1..).map(|it| (*oid, it)))
     };
     let types = || all().map(|(_, (field, _))| field.data_type());
-    let modifiers = all().map(|(oid, (field, number))| {
-        match snapshot.relations[&oid].digits.get(number as usize - 1) {
-            Some(&Some((precision, scale))) => numeric_modifier(precision, scale),
+    let modifiers =
+        all().map(|(_, (field, _))| match SqlType::marked_on(field).map(|it| it.modifier) {
+            Some(Modifier::Digits { precision, scale }) if is_number(field.data_type()) => {
+                numeric_modifier(precision, scale)
+            }
             _ => type_modifier(field.data_type()),
-        }
-    });
+        });
     let rules =
         || all().map(|(oid, (_, number))| snapshot.relations[&oid].rules.get(number as usize - 1));
     vec![

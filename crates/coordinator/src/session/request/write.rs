@@ -2,13 +2,13 @@
 
 use arrow::datatypes::Fields;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{LogicalPlan, Projection};
+use datafusion::logical_expr::{LogicalPlan, Projection, lit};
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::sqlparser::ast;
 use futures::FutureExt;
 use pivotwell_catalog::duplicate_table;
 use pivotwell_dialect::{
-    holds_plain_numeric, padded_width, to_error, with_own_spaces, written_cast,
+    TO_CHARACTER, holds_plain_numeric, padded_width, to_error, with_own_spaces, written_cast,
 };
 use pivotwell_protocol::{Error, Result};
 use pivotwell_sql::lower::{Lowered, lower};
@@ -94,7 +94,7 @@ impl Request {
         let (definition, layout) = creation.define(&written, &schema, replaced.map(|it| it.1))?;
         let rows = match source {
             Source::Query(_) => {
-                let plan = match as_stored(written, definition.schema.fields())? {
+                let plan = match as_stored(written, schema.fields(), definition.schema.fields())? {
                     Some(converted) => self.optimize(state.clone(), converted)?.plan,
                     None => plan,
                 };
@@ -162,15 +162,25 @@ impl Request {
     }
 }
 
-/// A plan as written, with a cast of each column that is stored with a plain `numeric`. `None` if none is.
-fn as_stored(written: LogicalPlan, stored: &Fields) -> Result<Option<LogicalPlan>> {
-    if !stored.iter().any(|field| holds_plain_numeric(field.data_type())) {
+/// A plan as written, with a cast of each column that is stored with a plain `numeric`, or as a `char(n)` of
+/// another width than it is `computed` with. `None` if none is.
+fn as_stored(
+    written: LogicalPlan,
+    computed: &Fields,
+    stored: &Fields,
+) -> Result<Option<LogicalPlan>> {
+    let new_width = |at: usize| {
+        padded_width(&stored[at]).filter(|it| *it > 0 && padded_width(&computed[at]) != Some(*it))
+    };
+    let is_plain = |at: usize| holds_plain_numeric(stored[at].data_type());
+    if !(0..stored.len()).any(|at| is_plain(at) || new_width(at).is_some()) {
         return Ok(None);
     }
-    let values = written.schema().iter().zip(stored).enumerate().map(|(at, (column, field))| {
-        match holds_plain_numeric(field.data_type()) {
-            true => written_cast(column.into(), field.data_type().clone()),
-            false => column.into(),
+    let values = written.schema().iter().enumerate().map(|(at, column)| {
+        match new_width(at) {
+            Some(width) => TO_CHARACTER.call(vec![column.into(), lit(i64::from(width))]),
+            None if is_plain(at) => written_cast(column.into(), stored[at].data_type().clone()),
+            None => column.into(),
         }
         .alias(format!("stored {at}"))
     });

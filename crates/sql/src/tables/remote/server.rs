@@ -3,7 +3,6 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 
-use arrow::datatypes::DataType;
 use bytes::Bytes;
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::Expr;
@@ -11,7 +10,7 @@ use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentBatch;
-use pivotwell_catalog::{Layout, Rounding, Statistics, Table, Users, Views};
+use pivotwell_catalog::{Layout, Statistics, Table, Users, Views};
 use pivotwell_dialect::to_error;
 use pivotwell_formats::scan::Rules;
 use pivotwell_planner::query::ListedFile;
@@ -261,26 +260,7 @@ fn list_number(listed: &ListedFile) -> Option<usize> {
 fn outline(table: &Table, layout: Option<Layout>) -> Outline {
     let (name, schema) = (table.definition.name.clone(), Rules::left_out(&table.definition.schema));
     let layout = layout.unwrap_or_default();
-    let roundings = layout.constraints.conversions.roundings.clone();
-    let digits = roundings.into_iter().zip(schema.fields()).map(|(rounding, field)| {
-        match (rounding, field.data_type()) {
-            (Rounding::Within { precision, scale }, _) => Some((precision, scale)),
-            // A negative scale is held as so many more digits.
-            (Rounding::To(scale), &DataType::Decimal128(held, _)) => {
-                Some((i16::from(held) + i16::from(scale), scale.into()))
-            }
-            _ => None,
-        }
-    });
-    let digits = digits.collect();
-    Outline {
-        name,
-        schema,
-        rows: table.statistics.rows,
-        bytes: table.statistics.bytes,
-        digits,
-        layout,
-    }
+    Outline { name, schema, rows: table.statistics.rows, bytes: table.statistics.bytes, layout }
 }
 
 fn if_new<T>(latest: &Arc<T>, sent: &mut Weak<T>) -> Option<Arc<T>> {
