@@ -35,6 +35,10 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How do we know that nothing is parsed and then ignored?](obeyed.md) | Each field of the tree has a verdict that the compiler asks for, and each keyword must survive printing. |
 | [What does a definition promise about files that others write?](declared-limits.md) | Limits are checked on the values that are read, and a line that readers disagree on is refused. |
 | [How does a view hide rows from a planner that reorders everything?](hiding-views.md) | What cannot fail goes in, a computed column keeps the rest out, and plans and counts are withheld whole. |
+| [What if a view can fail on a row that it hides?](isolated-views.md) | It is computed whole, before anything of its reader's. |
+| [Who resolves names?](binder.md) | A binder of our own. |
+| [How are types that share an Arrow type told apart?](declared-types.md) | By one `SqlType`, with one rule for where types meet. |
+| [Which order do rounds and series keep?](unasked-order.md) | Their own, carried as a column to whatever can observe it. |
 | [Which subplans are computed once?](shared-subplans.md) | Volatile `WITH` queries by name, and equal aggregates by meaning. |
 | [What is a worker sent?](worker-loop.md) | Fragments of ids that it compiles itself, over one stream that is its incarnation. |
 | [Whose Parquet scan?](scan.md) | Ours, which defers late columns only when few rows survive. |
@@ -66,6 +70,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | Question | Outcome |
 |---|---|
 | [What does the catalog cost a query?](catalog.md) | Two commits that are synced 0.2 s later, in 35 µs together. |
+| [When is a change of the catalog safe?](catalog-quorum.md) | Once a quorum of a recorded set of workers has it. After a start, a coordinator asks them before it answers. |
 | [How is a stored table written once, and kept?](stored-tables.md) | A write is a query whose result is its files, and a keeper with no memory repairs them. |
 | [Where do a file's copies go?](zones.md) | To near neighbours in other zones, on a ring of disk ids. |
 | [How are an object store's delays hidden?](far-files.md) | By fetching ahead for the same decoder, keeping short slices' bytes, and handing over footers. |
@@ -84,6 +89,8 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How is `pg_catalog` answered?](pg-catalog.md) | By our own dialect over stock layouts. A `SELECT` of a table that is always empty is dropped. |
 | [One login for three doors?](logins.md) | Our own SCRAM, and tokens that are signed with a key of each user's. |
 | [How is a shrinking plan drawn?](query-picture.md) | A relation is named by the set of scans and operators in it. |
+| [Whose script does the console's editor show?](console-editor.md) | Only its author's. |
+| [What does the history say of a write?](history-of-writes.md) | The rows that it wrote, and whether it was rolled back. |
 | [How does the console get into the program?](console-build.md) | By a build script, in a crate of its own. |
 
 ## Measuring
@@ -91,4 +98,9 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | Question | Outcome |
 |---|---|
 | [How is a ratio timed on a machine that drifts?](timing.md) | A query's variants run in turns, with a cluster for each lie. |
+| [How is a query's time measured?](query-costs.md) | By the wall clock at each change of step, and the processor's at most every 0.5 ms. |
+| [How do we compare with other engines honestly?](peers.md) | Each on its own loaded tables, with half of the new queries held out. [Earlier figures](earlier-benchmarks.md) flattered us. |
+| [Why was the build slow?](build-time.md) | Tree walks and async entry points were compiled again for each use. |
+| [Why did Ballista go?](without-ballista.md) | It supplied only an abort handle. |
+| What did the checks find? | [Runs of the checker, the fuzzers and the simulator](test-runs.md), and of [the independent check](promise-check-runs.md). |
 | [What did the correctness fixes cost?](cost-of-the-fixes.md) | Up to 5.7 ms for a small statement, perhaps a tenth of TPC-H's time, and new formats. |
