@@ -368,8 +368,6 @@ def test_a14_a_derived_table_with_unnest_can_name_a_result_after_its_input(tmp_p
 
 
 def stands_above(plan: list[str], upper: str, lower: str) -> bool:
-    """The profile that follows the plans names joins too, but is no tree."""
-    plan = list(itertools.takewhile(lambda line: not line.startswith("Profile"), plan))
     depths = [len(line) - len(line.lstrip()) for line in plan]
     for at in (at for at, line in enumerate(plan) if f"Join {upper} " in line):
         end = next((n for n in range(at + 1, len(plan)) if depths[n] <= depths[at]), len(plan))
