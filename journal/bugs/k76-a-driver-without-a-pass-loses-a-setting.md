@@ -24,3 +24,9 @@ A statement that is prepared in a transaction of which the pass knows nothing ha
 **Cost.** A client without a pass can no longer send `SET` or `BEGIN` as a query of its own. One with a pass pays a synced write to the catalog for each such statement, and for its transaction's first change and end. Calls that change nothing pay nothing.
 
 **Tests.** `test_k76_…` and `test_k79_…` in `tests/bugs/test_flight_reconnections.py`, `test_arrow_java.py` and `test_drivers.py`.
+
+**Second try.** With one login's pass on several connections, a confirmed write was lost. The first connection sent `BEGIN`, and the second took over its recorded block, inserted a row, and never committed. That was new for `pyarrow.flight`, whose `BEGIN` had not been recorded, and old for ADBC with `authorization_header`.
+A first fix recorded a block as lost if a plain query had begun it. That left ADBC's loss, so now a transaction goes on only with a pass from inside one, and is 25P02 otherwise. The cost is that a client which repeats its login's pass gets that error also if it reconnects before its transaction's first change.
+An unchanged block of `BeginTransaction` is dropped instead. To call it lost made Java's `rollback` fail, and its statements name it, so they fail without it.
+Sharing still hands one connection's settings to the next, and a connection that reconnects may find another's record in the place of its own, and lose half a transaction. No server can tell those connections apart, so the docs forbid it.
+With the catalog's server down, `SET` was 08007 and `BEGIN` 57P03. A first insert, a `COMMIT` and a `ROLLBACK` waited and were right, each with and without a broken connection afterwards. 150 random conversations agreed with PostgreSQL.

@@ -1,6 +1,7 @@
 """What a Flight SQL client keeps, or is refused, since its library may reconnect unasked."""
 
 import contextlib
+from functools import partial
 
 import adbc_driver_flightsql.dbapi as adbc
 import pytest
@@ -114,6 +115,47 @@ def test_k76_a_setting_is_kept_with_the_logins_pass_and_refused_without(proxy, h
         assert client.run("SHOW timezone") == ["Asia/Tokyo"]
     with pytest.raises(ArrowException, match="0A000"):
         change(Bare(proxy))
+
+
+@pytest.mark.parametrize("begin", [["BEGIN"], ["BEGIN", "SET LOCAL timezone = 'Asia/Tokyo'"]])
+def test_k79_a_shared_pass_leads_no_write_into_anothers_block(db, proxy, begin):
+    first, second = Bare(proxy, "ada", "x"), Bare(proxy)
+    second.options = first.options
+    for sql in begin:
+        first.run(sql)
+    with pytest.raises(ArrowException, match="25P02"):
+        second.run("INSERT INTO t VALUES (2)")
+    second.run("ROLLBACK")
+    second.run("INSERT INTO t VALUES (3)")
+    first.run("INSERT INTO t VALUES (4)")
+    first.run("COMMIT")
+    assert keys(db) == [1, 3, 4]
+
+
+@pytest.fixture
+def sharing(proxy):
+    """Connects ADBC, each time with the same pass."""
+    [(_, token)] = Bare(proxy, "ada", "x").options.headers
+    options = {"adbc.flight.sql.authorization_header": token.decode()}
+    return partial(adbc.connect, f"grpc://{proxy.address}", db_kwargs=options)
+
+
+def test_k79_nor_into_one_that_a_prepared_statement_has_begun(db, sharing):
+    with sharing(autocommit=True) as first:
+        zone_after(first, "BEGIN")
+        with pytest.raises(adbc.Error, match="25P02"), sharing(autocommit=True) as second:
+            zone_after(second, "INSERT INTO t VALUES (2)")
+        zone_after(first, "INSERT INTO t VALUES (3)", "COMMIT")
+    assert keys(db) == [1, 3]
+
+
+def test_k79_nor_into_one_that_a_driver_keeps_open(db, sharing):
+    with sharing(autocommit=False) as first:
+        zone_after(first, "INSERT INTO t VALUES (2)")
+        first.commit()
+        with sharing(autocommit=True) as second:
+            zone_after(second, "INSERT INTO t VALUES (3)")
+    assert keys(db) == [1, 2, 3]
 
 
 def zone_after(connection, *statements: str) -> str:

@@ -111,12 +111,26 @@ impl Carried {
         Self { first_values, settings, headers, has_lost_settings, transaction, version }
     }
 
-    /// What the catalog has instead, if the client has missed that.
+    /// What the catalog has instead, if the client has missed that. A transaction goes on only with a
+    /// pass from inside one.
     pub async fn latest(self, catalog: &Catalog, user: &str) -> Result<Self> {
         let (catalog, user, session) = (catalog.clone(), user.to_owned(), self.version.session);
         let recorded = blocking(move || catalog.recorded_pass(&user, session)).await?;
         let recorded = recorded.and_then(|it| Self::decode(&it));
-        Ok(recorded.filter(|it| it.version.number() > self.version.number()).unwrap_or(self))
+        let Some(mut newer) = recorded.filter(|it| it.version.number() > self.version.number())
+        else {
+            return Ok(self);
+        };
+        // Programs give one login's pass to several connections, so the block may be another's. In
+        // that, this client's writes would be confirmed and never committed.
+        if self.transaction.is_none() {
+            newer.transaction = match newer.transaction {
+                // Its owner names it in each statement, and is told that it has ended.
+                Some((_, Remains::Whole { is_lenient: true, .. })) => None,
+                block => block.map(|(id, remains)| (id, remains.lost())),
+            };
+        }
+        Ok(newer)
     }
 
     /// Whether neither has a setting or a change that the other would lose.
