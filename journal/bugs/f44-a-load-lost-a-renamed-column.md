@@ -9,3 +9,5 @@ the new column, and the files remain.
 **Test.** `test_f44_…` in `tests/lake/test_renamed_columns.py`.
 
 **Cost.** A load of more than 4,096 files reads each footer once more, on the coordinator.
+
+**Second try.** Two faults were found in folders' names, and fixed. A load from `DAY=1/` into `day` was refused if the file had a column more, since the footer kept the folder's spelling. And `date=2/` beside `day=1/` still stored NULL for the day. A folder that is no column counts as a renaming only of a column that other files have in folders, so that `batch=1/` does not forbid a file to lack a column.

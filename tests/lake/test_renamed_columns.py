@@ -96,3 +96,23 @@ def test_f44_a_loaded_file_may_lack_columns_or_have_others(client, name, folder)
     client.execute(f"CREATE TABLE {name} (id INT, toll INT, day INT)")
     client.execute(f"COPY {name} FROM '{folder.location}/'")
     assert client.run(f"SELECT * FROM {name} ORDER BY 1").rows == [(1, 5, 1), (2, None, 2)]
+
+
+def test_f44_a_folder_in_other_capitals_gives_its_column(client, name, folder):
+    folder("DAY=1/a.parquet", written(id=[1], note=["x"]))
+    client.execute(f"CREATE TABLE {name} (id INT, day INT); COPY {name} FROM '{folder.location}/'")
+    assert client.run(f"SELECT * FROM {name}").rows == [(1, 1)]
+
+
+def test_f44_a_load_refuses_a_renamed_folder(client, name, folder):
+    folder("day=1/a.parquet", written(id=[1]))
+    folder("date=2/a.parquet", written(id=[2]))
+    client.execute(f"CREATE TABLE {name} (id INT, day INT)")
+    assert_fails(client, f"COPY {name} FROM '{folder.location}/'", "22P04", '"day"', '"date"')
+
+
+def test_f44_a_folder_that_is_no_column_renames_none(client, name, folder):
+    folder("batch=1/a.parquet", written(id=[1]))
+    folder("batch=2/a.parquet", written(id=[2], toll=[5]))
+    client.execute(f"CREATE TABLE {name} (id INT, toll INT); COPY {name} FROM '{folder.location}/'")
+    assert client.run(f"SELECT * FROM {name} ORDER BY 1").rows == [(1, None), (2, 5)]

@@ -172,7 +172,10 @@ async fn define_parquet(
     let all = files.iter().flat_map(|file| file.constants.iter()).map(|it| &it.0);
     let partitions = names.chain(all.filter(|it| it.starts_with('_'))).unique().cloned().collect();
     table.format = Format::Parquet { partitions };
-    kinds.iter().filter(|_| is_load).try_for_each(|it| schema::check_load(&table.schema, it))?;
+    kinds
+        .iter()
+        .filter(|_| is_load)
+        .try_for_each(|it| schema::check_load(&table.schema, &in_folders, it))?;
     footers.iter().try_for_each(|footer| schema::check_fit(table, table, footer))?;
     let first = first_statistics(&table.schema, &files, &footers);
     lister.remembered.footers.add(footers);

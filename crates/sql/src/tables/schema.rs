@@ -223,8 +223,10 @@ pub fn check_fit(before: &TableDefinition, table: &TableDefinition, footer: &Foo
 
 /// A file to be loaded may lack columns, or have others. One that does both has more likely renamed
 /// a column, whose values the load would lose for good.
-pub fn check_load(columns: &Schema, footer: &Footer) -> Result<()> {
-    let Some(Renamed { wanted, found }) = renamed_in(footer, columns, &|_, is_known| !is_known)
+pub fn check_load(columns: &Schema, in_folders: &[Field], footer: &Footer) -> Result<()> {
+    let renamed = renamed_in(footer, columns, &|_, is_known| !is_known);
+    let Some(Renamed { wanted, found }) =
+        renamed.or_else(|| renamed_folder(columns, in_folders, footer))
     else {
         return Ok(());
     };
@@ -236,12 +238,39 @@ pub fn check_load(columns: &Schema, footer: &Footer) -> Result<()> {
     ))
 }
 
+/// A column that other files have in a folder's name, if this file lacks it and is in a folder that
+/// names no column.
+fn renamed_folder<'a>(
+    columns: &Schema,
+    in_folders: &'a [Field],
+    footer: &'a Footer,
+) -> Option<Renamed<'a>> {
+    let is_column = |name: &str| columns.fields().iter().any(|it| are_alike(it.name(), name));
+    let is_missing = |name: &str| {
+        is_column(name)
+            && !is_in_folders(footer, name)
+            && footer.schema.fields().find(name).is_none()
+    };
+    let wanted = in_folders.iter().map(Field::name).find(|name| is_missing(name))?;
+    let found = footer.file.constants.iter().map(|it| &it.0).find(|name| !is_column(name))?;
+    Some(Renamed { wanted, found })
+}
+
+/// `DAY=1` gives the column `day`, and a footer may have its folders as they are spelled.
+fn is_in_folders(footer: &Footer, column: &str) -> bool {
+    footer.file.constants.iter().any(|it| are_alike(&it.0, column))
+}
+
+fn are_alike(a: &str, b: &str) -> bool {
+    a.to_lowercase() == b.to_lowercase()
+}
+
 fn renamed_in<'a>(
     footer: &'a Footer,
     columns: &'a Schema,
     may_stand_for: &dyn Fn(&Renamed<'a>, bool) -> bool,
 ) -> Option<Renamed<'a>> {
-    let given = |column: &Field| footer.file.constants.iter().any(|it| it.0 == *column.name());
+    let given = |column: &Field| is_in_folders(footer, column.name());
     Renamed::find(columns.fields(), footer.schema.fields(), &given, may_stand_for)
 }
 
