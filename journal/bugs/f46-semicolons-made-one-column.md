@@ -10,3 +10,5 @@ about the number of fields now hints at the delimiter that fits.
 **Test.** `test_f46_…` in `tests/lake/test_csv.py`.
 
 **Cost.** Three more passes over a file's first line. A real single column whose header has a bare `;` needs `'delimiter' ','`.
+
+**Second try.** A last line of totals, one ragged row or Excel's `sep=;` hid the delimiter, and the file was one column again. A header that is one column with a bare delimiter in it now suffices. Byte order marks, line breaks in quotes and a stated comma were right.

@@ -14,3 +14,6 @@ but delimiters is a row of NULLs, as in PostgreSQL.
 **Test.** `test_f48_…` in `tests/lake/test_csv.py`.
 
 **Cost.** A column of sizes such as 38, 40 and `XL` must now be declared.
+
+**Second try.** Of 42 more columns, these were still text: `#DIV/0!`, `+5.5`, `5.`, a typographic minus, `1,20,000`, `9/1/26`, `02-Jan-26`, `Jan 2, 2026`, `2026/9/1`, an hour of one digit, and `n/a` if it came before `1e-05`. They are now refused. These were refused needlessly, and are text again: `192.168.100.5`, `555.123.4567`, `1.100.0`, `12-34-5678` and `10 Main 1234`.
+Still text are `9%`, `<0.1`, `(1,200.00)`, `1 200` with a plain space, `9:00`, and numbers of over 38 digits.

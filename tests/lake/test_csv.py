@@ -147,6 +147,14 @@ def test_f46_another_delimiter_is_named(
     assert first == 1
 
 
+@pytest.mark.parametrize(
+    "text", ["id;kg\n1;5\nTotal\n", "id;kg\n1;5\n2;6;\n", "sep=;\nid;kg;day\n1;5;2\n"]
+)
+def test_f46_an_odd_line_does_not_hide_the_delimiter(client, name, write, tmp_path, text):
+    write(only=text)
+    assert_fails(client, create(name, tmp_path, "CSV"), "22P04", "DELIMITER ';'")
+
+
 def test_f46_a_load_names_the_delimiter(client, name, write, tmp_path):
     write(only="id;kg\n1;5\n")
     client.execute(f"CREATE TABLE {name} (id INT, kg INT)")
@@ -205,6 +213,16 @@ def test_f47_a_load_takes_force_null(client, name, write, tmp_path):
         (["02/01/2026", "01/12/2026"], "02/01/2026"),
         (["2 Jan 2026", "1 Dec 2026"], "2 Jan 2026"),
         (["2026-01-02", "NULL"], "NULL"),
+        (["9.5", "10.5", "#DIV/0!"], "#DIV/0!"),
+        (["9.5", "10.5", "+5.5"], "+5.5"),
+        (["9.5", "10.5", "5."], "5."),
+        (["9", "10", "\N{MINUS SIGN}3"], "\N{MINUS SIGN}3"),
+        (["9", '"1,20,000"'], "1,20,000"),
+        (["9/1/26", "10/1/26"], "9/1/26"),
+        (["02-Jan-26", "01-Dec-26"], "02-Jan-26"),
+        (['"Jan 2, 2026"', '"December 1, 2026"'], "Jan 2, 2026"),
+        (["2026/9/1", "2026/10/01"], "2026/9/1"),
+        (["2026-01-02 10:00", "2026-01-02 9:00"], "2026-01-02 9:00"),
     ],
 )
 def test_f48_numbers_and_dates_are_not_taken_for_text(client, name, write, tmp_path, fields, odd):
@@ -216,8 +234,27 @@ def test_f48_numbers_and_dates_are_not_taken_for_text(client, name, write, tmp_p
     assert sorted(row[-1] for row in found) == sorted(it.strip('"') for it in fields)
 
 
+@pytest.mark.parametrize("number", ["1e-05", "1.5E+10", ".5"])
+def test_f48_a_word_is_noticed_also_before_the_numbers(client, name, write, tmp_path, number):
+    write(only=f"v\nn/a\n9.5\n{number}\n")
+    assert_fails(client, create(name, tmp_path, "CSV"), "22P02", '"n/a"')
+
+
 @pytest.mark.parametrize(
-    "fields", [["f", "m", "f"], ["12", "12B", "n/a"], ["S", "M", "L", "42"], ["1.2.3", "1.2"]]
+    "fields",
+    [
+        ["f", "m", "f"],
+        ["12", "12B", "n/a"],
+        ["S", "M", "L", "42"],
+        ["1.2.3", "1.2"],
+        ["192.168.100.5", "192.168.100.17"],
+        ["555.123.4567"],
+        ["1.100.0", "1.101.2"],
+        ["12-34-5678"],
+        ["10 Main 1234"],
+        ["+4755", "+4766"],
+        ["2026/09/01", "2026/10/01"],
+    ],
 )
 def test_f48_codes_stay_text(client, name, write, tmp_path, fields):
     write(only="\n".join(["v", *fields]))

@@ -6,17 +6,43 @@ use std::sync::LazyLock;
 
 use regex::bytes::Regex;
 
+/// Values that are read as they stand, and dates that sort rightly as text too.
 static PLAIN: LazyLock<Regex> = LazyLock::new(|| {
-    pattern(r"-?(0|[1-9][0-9]*)(\.[0-9]+)?|[0-9]{4}-[0-9]{2}-[0-9]{2}([ T][0-9]{2}:.*)?")
+    pattern(&[
+        r"-?(0|[1-9][0-9]*)([eE][-+][0-9]+)?",
+        r"-?(0|[1-9][0-9]*)?\.[0-9]+([eE][-+]?[0-9]+)?",
+        r"[0-9]{4}[-/][0-9]{2}[-/][0-9]{2}([ T][0-9]{2}:.*)?",
+    ])
 });
 static LOCAL: LazyLock<Regex> = LazyLock::new(|| {
-    let number = r"-?[1-9][0-9]{0,2}([,.'\u{a0}\u{202f}][0-9]{3})+([.,][0-9]+)?|-?[0-9]+,[0-9]+";
-    let date = r"[0-9]{1,2}[-/. ]([0-9]{1,2}|[A-Za-z]{3,9})[-/. ][0-9]{4}( [0-9]{1,2}:.*)?";
-    pattern(&format!("{number}|{date}"))
+    // Groups and decimals have different marks, which tells `1.200,5` from the address `10.100.100.5`.
+    let groups = [
+        r"(,[0-9]{2})*(,[0-9]{3})+(\.[0-9]+)?",
+        r"(\.[0-9]{3})+(,[0-9]+)?",
+        r"(['\u{a0}\u{202f}][0-9]{3})+([.,][0-9]+)?",
+    ];
+    let grouped = format!("[1-9][0-9]{{0,2}}({})", groups.join("|"));
+    let day = "(0?[1-9]|[12][0-9]|3[01])";
+    let year = "(1[5-9]|2[0-9])[0-9]{2}|9999";
+    let month = "(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)";
+    let dates = [
+        format!("{day}[-/. ]({day}|[A-Za-z]{{3,9}})[-/. ]({year})"),
+        format!("{day}/{day}/[0-9]{{2}}"),
+        format!("{day}[- ]{month}[- ][0-9]{{2}}"),
+        format!("{month}[a-z]* {day}, ({year})"),
+        format!("({year})[-/]{day}[-/]{day}"),
+    ];
+    pattern(&[
+        &format!(r"[-+\u{{2212}}]?({grouped}|[0-9]+,[0-9]+|(0|[1-9][0-9]*)\.[0-9]*)"),
+        r"\u{2212}[0-9]+",
+        &format!("({})( [0-9]{{1,2}}:.*)?", dates.join("|")),
+    ])
 });
+/// The only error value of a spreadsheet that has a digit.
+const DIVISION_BY_ZERO: &[u8] = b"#DIV/0!";
 
-fn pattern(whole: &str) -> Regex {
-    Regex::new(&format!("^({whole})$")).expect("a valid pattern")
+fn pattern(forms: &[&str]) -> Regex {
+    Regex::new(&format!("^({})$", forms.join("|"))).expect("a valid pattern")
 }
 
 /// What the fields of one column look like.
@@ -39,7 +65,7 @@ impl Lookalike {
         if self.is_text {
             return;
         }
-        if !field.iter().any(u8::is_ascii_digit) {
+        if !field.iter().any(u8::is_ascii_digit) || field == DIVISION_BY_ZERO {
             self.words += 1;
             self.see_word(field);
         } else if has_type || PLAIN.is_match(field) {

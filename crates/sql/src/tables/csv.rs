@@ -222,7 +222,11 @@ impl Survey {
                 if record.position >= bytes {
                     return Ok(survey);
                 } else if record.position > 0 || !csv.header {
-                    survey.other_delimiters.iter_mut().for_each(|it| it.see(record.text));
+                    // One column whose name has a delimiter is proof enough, whatever a last line of
+                    // totals or a ragged row has.
+                    if !csv.header || survey.names.len() > 1 {
+                        survey.other_delimiters.iter_mut().for_each(|it| it.see(record.text));
+                    }
                     let mut types = survey.types.iter_mut();
                     for_each_field(record.text, &csv, &mut room, |text| {
                         let text = text.filter(|text| !is_blank(text, &csv));
