@@ -15,3 +15,5 @@ commits folder by folder, and a listing is not one moment, so a query that races
 **Test.** `tests/lake/test_databricks.py`.
 
 **Cost.** One read of each commit for each coordinator, which remembers it by its version. Other folders pay one look at each name.
+
+**Second try.** Escaped and nested folders, marks at the root, pruning and `ANALYZE` were right. But a file that another writer put under a name that a commit had removed was passed over in silence. Reading it if it is newer than the mark would double rows in a folder that was copied, so that is now 42809. A file of the user's own that is named `_committed_20260101` is 42809 too, which is left.

@@ -1,6 +1,7 @@
 """Only the files that Databricks has committed count. The marks are written here, by its layout."""
 
 import json
+import time
 
 import pyarrow as pa
 import pytest
@@ -77,3 +78,14 @@ def test_f45_a_commit_that_cannot_be_read_is_an_error(client, name, folder, writ
     write(2, 2)
     folder("_committed_2", b'{"added": ["part')
     assert_fails(client, f"SELECT * FROM {name}", "42809", "_committed_2")
+
+
+def test_f45_a_removed_name_that_is_used_again_is_not_passed_over(client, name, folder, write):
+    folder("data.parquet", parquet.written(pa.table({"kg": [1]})))
+    write.commit(1, write(1, 2), removed=["data.parquet"])
+    client.execute(create(name, folder.location))
+    assert weights(client, name) == [2]
+    # A bucket's times are in whole seconds.
+    time.sleep(1.1)
+    folder("data.parquet", parquet.written(pa.table({"kg": [3]})))
+    assert_fails(client, f"SELECT * FROM {name}", "42809", "data.parquet", "_committed_1")

@@ -9,6 +9,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_protocol::{Bytes, Error, File, Result, SqlState};
 use serde::Deserialize;
@@ -59,7 +60,7 @@ impl Commits {
         let reading = marks.iter().filter_map(|mark| {
             let (folder, name) = split(mark);
             let write = (folder, name.strip_prefix(COMMITTED)?);
-            Some(async move { Ok::<_, Error>((write, self.read(mark, places).await?)) })
+            Some(async move { Ok::<_, Error>((write, (mark, self.read(mark, places).await?))) })
         });
         let reading = futures::stream::iter(reading.collect::<Vec<_>>());
         let committed: HashMap<_, _> =
@@ -68,17 +69,20 @@ impl Commits {
         let started: HashSet<_> = started
             .filter_map(|(folder, name)| Some((folder, name.strip_prefix(STARTED)?)))
             .collect();
-        let removed = committed.iter().flat_map(|((folder, _), commit)| {
-            commit.removed.iter().map(move |name| (*folder, name.as_str()))
+        let removed = committed.iter().flat_map(|((folder, _), (mark, commit))| {
+            commit.removed.iter().map(move |name| ((*folder, name.as_str()), *mark))
         });
-        let removed: HashSet<_> = removed.collect();
+        let removed = removed.into_grouping_map().max_by_key(|_, mark| mark.modified_ns);
+        for file in &files {
+            removed.get(&split(file)).map_or(Ok(()), |mark| check_is_older(file, mark))?;
+        }
         files.retain(|file| {
             let (folder, name) = split(file);
             let is_committed = write_id(name).is_none_or(|id| match committed.get(&(folder, id)) {
-                Some(commit) => commit.added.contains(name),
+                Some((_, commit)) => commit.added.contains(name),
                 None => !started.contains(&(folder, id)),
             });
-            is_committed && !removed.contains(&(folder, name))
+            is_committed && !removed.contains_key(&(folder, name))
         });
         Ok(files)
     }
@@ -98,6 +102,17 @@ impl Commits {
         self.0.lock().insert(version(mark), commit.clone());
         Ok(commit)
     }
+}
+
+/// Databricks never uses a name twice, but other writers do. A file that is newer than the commit that
+/// removed its name may have new rows, or may only have been copied later than the mark.
+fn check_is_older(removed: &File, mark: &File) -> Result<()> {
+    if write_id(split(removed).1).is_some() || removed.modified_ns <= mark.modified_ns {
+        return Ok(());
+    }
+    let message = format!("{} is newer than {}, which removes it", removed.location, mark.location);
+    Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message)
+        .with_hint("If its rows are new, give it another name. Otherwise delete it."))
 }
 
 fn version(mark: &File) -> Version {
