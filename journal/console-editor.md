@@ -9,3 +9,5 @@ After a login has merely run out, the text stays in that tab's storage, behind t
 **`ANALYZE table`.** The console quoted names by their characters, and knew no keywords. It now asks the server's `quote_ident`, for Analyze, the schema tree and completions. The server took `ANALYZE table` for the keyword with no name, and now refuses it.
 
 **Tests.** `tests/test_console_editor.py`.
+
+**Second try.** Only by reading, and by its tests in a browser. Nothing was found.

@@ -20,3 +20,5 @@ A transaction holds the terms of its finished writes. A rollback, a savepoint, a
 
 A write's result is the list of its files, and that is what its scheduler counted. The session meant to report 0, but the history keeps the greatest count that it has been told, so the files won.
 To report 0 everywhere would be true to the column's name, and tell the user nothing. So `rows_streamed` of a write or an export is now the rows in its files, also while it runs, as `rows` is in PostgreSQL's `pg_stat_statements`. The metric of rows sent to clients leaves them out.
+
+**Second try.** A rollback of 600 inserts marked all 600. With the catalog's server down at the first insert, the `COMMIT` or the `ROLLBACK`, and after a broken connection, the history agreed with the table for all 12 writes. A commit whose answer is lost was only read.

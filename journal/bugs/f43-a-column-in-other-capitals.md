@@ -15,3 +15,5 @@ says that they are two columns.
 
 **Cost.** A table over such files no longer answers until it is declared. Files with the table's own flat columns cost one
 comparison of the names.
+
+**Second try.** A file in other capitals that came later was refused by `sum`, `count`, `max`, a filter, `IS NULL` and a top-N, with inferred and with declared columns. Folders in other capitals read as before. A file with `x` beside one with both `x` and `X` is refused too, until both are declared. `toll` and `toll ` with a space are still two columns.

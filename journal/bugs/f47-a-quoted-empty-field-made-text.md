@@ -9,3 +9,5 @@ which travels as a rule of the column, so that the stored format of a table did 
 **Test.** `test_f47_…` in `tests/lake/test_csv.py`.
 
 **Cost.** None measured. Tables that were made earlier keep their text columns.
+
+**Second try.** Declared `varchar`, `char`, `bytea`, JSON, arrays, `uuid` and `numeric`, `NOT NULL`, the option `null`, and `FORCE_NULL` with another NULL text were right. `FORCE_NULL *` is a syntax error, as in PostgreSQL 16.

@@ -26,3 +26,5 @@ Exports and `ANALYZE` are let through: no rollback undoes the first, and running
 **Found on the way.** An update of ADBC for Java that was not prepared hung for ever. That client ends its stream only after the reply, and the server waited for the end. It now answers a `CommandStatementUpdate` after the first message.
 
 **Tests.** `test_k74_…` and `test_k78_…` in `tests/bugs/test_arrow_java.py`, with both versions. The earlier test, which wanted each entry of the batch to run, could never pass and is gone.
+
+**Second try.** By reading, and by the tests on both driver versions: no call of the driver was found that gets past the refusal. No new Java program was written.

@@ -11,3 +11,5 @@
 **Cost.** The driver drops microseconds. The server cannot know the JVM's zone, so a `timestamptz` is the instant that was meant only if the session's zone is the same, which the URL can set.
 
 **Test.** `test_k77_…` in `tests/bugs/test_arrow_java.py`.
+
+**Second try.** Only by reading, and by its tests on both driver versions. Nothing was found.

@@ -38,3 +38,6 @@ Whatever it cannot trace is refused, so its mistakes are errors and not lost dig
 **Cost.** One more walk over each plan as written. A computed value that shares a column with a stored one, by `CASE` or `UNION`, is refused if it is too long. So is a long one that `CREATE TABLE AS` has stored. `v * 1` is rounded.
 
 **Tests.** `tests/test_rounded_numerics.py`, over Flight SQL, into one file and into a folder.
+
+**Second try.** About 100 queries went over Flight SQL and into a folder: set operations, grouping sets, renamed columns, `unnest`, lateral joins, materialized and recursive `WITH`, cursors, `EXECUTE` and parameters. None rounded a stored `numeric` against the rule, and the fuzzer of exports found nothing.
+The rule has sharp edges, which are left. `v + id * 2` is a sum with a product, and is rounded. So is a float that is cast to `numeric`. `coalesce(price / 7 * 1.01, price)`, and a struct of a text and such a share, are refused though no stored digit is at stake.
