@@ -10,6 +10,7 @@ from pyarrow import ArrowException, flight
 from harness import flight as wire
 from harness.cluster import Cluster
 from harness.proxy import Proxy
+from tests.bugs import known_issue
 
 HEADER = "adbc.flight.sql.rpc.call_header.timezone"
 
@@ -156,6 +157,32 @@ def test_k79_nor_into_one_that_a_driver_keeps_open(db, sharing):
         with sharing(autocommit=True) as second:
             zone_after(second, "INSERT INTO t VALUES (3)")
     assert keys(db) == [1, 2, 3]
+
+
+@known_issue(
+    "connections that share a pass overwrite each other's record of their session",
+    fails_with="half of the transaction has committed",
+)
+def test_k79_a_shared_pass_splits_no_transaction(db, proxy):
+    first, second = Bare(proxy, "ada", "x"), Bare(proxy)
+    second.options = first.options
+    second.run("SELECT 1")
+    first.run("BEGIN; INSERT INTO t VALUES (2)")
+    second.run("SET timezone = 'Asia/Tokyo'")
+    proxy.cut()
+    with contextlib.suppress(ArrowException):
+        first.run("INSERT INTO t VALUES (3)")
+        first.run("COMMIT")
+    assert keys(db) in ([1], [1, 2, 3]), "half of the transaction has committed"
+
+
+@known_issue("a header counts twice towards what a pass can carry", fails_with="55000")
+def test_k80_a_long_header_outlives_a_reconnection(proxy):
+    options = {HEADER.replace("timezone", "application_name"): "x" * 1100}
+    with adbc.connect(f"grpc://{proxy.address}", db_kwargs=options, autocommit=True) as connection:
+        zone_after(connection)
+        proxy.cut()
+        assert zone_after(connection) == "UTC"
 
 
 def zone_after(connection, *statements: str) -> str:
