@@ -1,13 +1,13 @@
 //! Which queries are admitted, which wait, and which are refused.
 //!
-//! Nobody knows how long a query is before it has run, least of all from its estimates. So a query
-//! in the queue is tried: it may use a little slot time, and keeps what that achieves. A short one
-//! ends without ever being admitted. A long one stops there until its turn comes, which is the
-//! oldest query's of the user who has the fewest admitted. If another user has far more, their newest
-//! goes back to the queue for it, and keeps its work.
+//! Nobody knows how long a query is before it has run, least of all from its estimates. So a queued
+//! query has an *admission budget*: it may use a little slot time, and keeps what that achieves. A
+//! short query ends without ever being admitted. A long one stops when the budget is spent, and waits
+//! for its turn. The next turn goes to the oldest query of the user who has the fewest admitted. If
+//! another user has far more, that user's newest query goes back to the queue, and keeps its work.
 //!
 //! A query whose client does not read is parked: it gives up its place, so it keeps nobody waiting.
-//! When its client reads on, it is tried again and waits for a place, but is never refused.
+//! When its client reads on, it gets a new budget and waits for a place, but is never refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,7 +24,7 @@ pub struct Limits {
     pub running: usize,
     pub queued: usize,
     /// The slot time that a query may use before it is admitted.
-    pub trial: Duration,
+    pub admission_budget: Duration,
     /// How long queries wait while no worker at all is active.
     pub without_workers: Duration,
 }
@@ -34,7 +34,7 @@ impl Default for Limits {
         Self {
             running: 200,
             queued: 1000,
-            trial: Duration::from_millis(250),
+            admission_budget: Duration::from_millis(250),
             without_workers: Duration::from_secs(45),
         }
     }

@@ -10,7 +10,6 @@ use std::time::Duration;
 use pivotwell_protocol::AttemptId;
 
 use crate::journal::Entry;
-use crate::run::{Context, Run};
 
 const TIME_TO_RETURN: Duration = Duration::from_secs(40);
 const TIME_BETWEEN_ENTRIES: Duration = Duration::from_millis(500);
@@ -47,21 +46,25 @@ impl Claims {
     pub fn hear(&mut self, address: &str, held: &BTreeSet<AttemptId>) {
         self.0.retain(|attempt, it| it.address != address || held.contains(attempt));
     }
+
+    /// Whether the output of an earlier owner's attempt may yet turn up, now that this owner has
+    /// `waited` for it too.
+    pub fn expect(&mut self, attempt: AttemptId, waited: Duration) -> Expectation {
+        let Some(expected) = self.0.get_mut(&attempt) else { return Expectation::Gone };
+        let time = expected.earlier + waited;
+        if time > TIME_TO_RETURN {
+            Expectation::Gone
+        } else if time > expected.entered + TIME_BETWEEN_ENTRIES {
+            expected.entered = time;
+            Expectation::Awaited(Some(time))
+        } else {
+            Expectation::Awaited(None)
+        }
+    }
 }
 
-impl Run {
-    /// Says whether the output of an earlier owner's attempt may yet turn up, and notes the wait.
-    pub fn waits_for(&mut self, cx: &mut Context<'_>, attempt: AttemptId) -> bool {
-        let Some(takeover) = &mut self.takeover else { return false };
-        let Some(expected) = takeover.claims.0.get_mut(&attempt) else { return false };
-        let time = expected.earlier + (cx.now - takeover.began);
-        if time > TIME_TO_RETURN {
-            return false;
-        }
-        if time > expected.entered + TIME_BETWEEN_ENTRIES {
-            expected.entered = time;
-            self.enter(cx, &Entry::Waited { attempt, time });
-        }
-        true
-    }
+pub enum Expectation {
+    Gone,
+    /// With the whole wait so far, if it is time to journal that again.
+    Awaited(Option<Duration>),
 }

@@ -8,7 +8,7 @@ use pivotwell_protocol::{
     Result, Rows, Save, Totals, WorkerId,
 };
 
-use crate::takeover::Replayed;
+use crate::execution::Replayed;
 use crate::trace::Trace;
 
 #[derive(Debug)]

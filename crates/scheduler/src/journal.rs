@@ -1,8 +1,8 @@
 //! What a query must have in the catalog before it goes on, and what lets another owner go on.
 //!
 //! The planner and the ledger are deterministic, so the journal holds only their inputs, as
-//! [`Entry`]s, and nothing reaches the planner but through [`Run::enter`]. Any prefix of the journal
-//! replays to a state that the query was really in.
+//! [`Entry`]s, and nothing reaches the planner but through `QueryExecution::enter`. Any prefix of
+//! the journal replays to a state that the query was really in.
 //!
 //! A save is asked for at once after a pivot or a release, and otherwise now and then. No task
 //! starts while a pivot is unsaved, and no page goes out before its release is saved. Nothing else
@@ -14,16 +14,13 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use pivotwell_planner::{Planner, Stage};
+use pivotwell_planner::Stage;
 use pivotwell_protocol::{
     Adaptation, AttemptId, Bytes, Checkpoint, Counts, Error, ExchangeId, Finished, JoinId, Rows,
-    Save, StageId, WorkerId,
+    Save, StageId, Totals, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
-
-use crate::event::Action;
-use crate::run::{Context, Run};
 
 /// A takeover computes again what was committed in at most this long.
 const TIME_BETWEEN_SAVES: Duration = Duration::from_millis(500);
@@ -94,15 +91,15 @@ pub struct Author {
 #[derive(Debug, Default)]
 pub struct Journal {
     author: Author,
-    /// Of each save that has been asked for, in order.
+    /// The hash of each save that has been asked for, in order.
     checkpoints: Vec<Checkpoint>,
     /// Whether the query can be taken over. If not, only its pivots and totals are saved.
-    pub recoverable: bool,
-    /// Of all stages launched so far.
-    pub digest: u64,
+    recoverable: bool,
+    /// A hash of all stages launched so far, by which a replay is checked.
+    digest: u64,
     /// How many saves have been asked for, and how many are durable. The query's origin is number 0.
-    pub asked: u32,
-    pub done: u32,
+    asked: u32,
+    done: u32,
     entries: Vec<u8>,
     pivots: Vec<(u32, Adaptation)>,
     pivots_logged: u32,
@@ -153,7 +150,7 @@ impl Journal {
         self.done < self.awaited
     }
 
-    /// Of the latest save that is durable.
+    /// The hash of the latest save that is durable.
     pub fn checkpoint(&self) -> Checkpoint {
         self.checkpoints.iter().take(self.done as usize).next_back().copied().unwrap_or_default()
     }
@@ -193,59 +190,44 @@ impl Journal {
         self.checkpoints.push(Checkpoint(xxh3_64(&save)));
         save.into()
     }
-}
 
-impl Run {
-    /// Journals what has happened, and acts on it.
-    pub fn enter(&mut self, cx: &mut Context<'_>, entry: &Entry<'_>) {
-        match self.journal.append(entry) {
-            Ok(()) => self.apply(cx, entry),
-            Err(error) => self.fail(error),
+    /// Whether something waits for a save that has not been asked for, or entries have grown old.
+    pub fn is_save_due(&mut self, now: Duration) -> bool {
+        if self.entries.is_empty() {
+            self.asked_at = now;
         }
+        let stale = self.done == self.asked && now > self.asked_at + TIME_BETWEEN_SAVES;
+        self.awaited > self.asked || stale
     }
 
-    /// The same for a running query and for a replay.
-    pub fn apply(&mut self, cx: &mut Context<'_>, entry: &Entry<'_>) {
-        match *entry {
-            Entry::Started => self.consult(cx, Planner::start),
-            Entry::StartedOver => self.void_all(cx),
-            Entry::Counted { stage, slice, ref counts } => {
-                self.consult(cx, |planner| planner.progress(stage, slice, counts));
-            }
-            Entry::Refused { join, needed, available } => {
-                self.consult(cx, |planner| planner.refused(join, needed, available));
-            }
-            Entry::Committed { commit, ref address, ref finished } => {
-                self.committed(cx, commit, address, finished)
-            }
-            Entry::Replaced { lost, by } => {
-                self.releases.replace(lost, by, self.journal.await_save());
-            }
-            Entry::Consumed(rows) => self.consumed(cx, rows),
-            Entry::Copied { .. } | Entry::Waited { .. } | Entry::Checked { .. } => {}
-        }
-    }
-
-    /// Asks for a save if one is due.
-    pub fn save(&mut self, cx: &mut Context<'_>) {
-        let journal = &mut self.journal;
-        if journal.entries.is_empty() {
-            journal.asked_at = cx.now;
-        }
-        let stale = journal.done == journal.asked && cx.now > journal.asked_at + TIME_BETWEEN_SAVES;
-        if journal.awaited <= journal.asked && !stale {
-            return;
-        }
-        let (digest, attempts_retried) = (journal.digest, self.totals.attempts_retried);
-        self.enter(cx, &Entry::Checked { digest, attempts_retried });
-        let totals = self.totals();
-        let journal = &mut self.journal;
-        journal.asked += 1;
-        let save = Save {
-            journal: journal.recoverable.then(|| (journal.asked, journal.next_save())),
-            pivots: std::mem::take(&mut journal.pivots),
+    /// Takes the entries and pivots since the last save.
+    pub fn take_save(&mut self, totals: Totals) -> Save {
+        self.asked += 1;
+        Save {
+            journal: self.recoverable.then(|| (self.asked, self.next_save())),
+            pivots: std::mem::take(&mut self.pivots),
             totals,
-        };
-        cx.actions.push(Action::Save { query: self.id, save });
+        }
+    }
+
+    /// The oldest unanswered save has become durable.
+    pub fn saved(&mut self) {
+        self.done += 1;
+    }
+
+    pub fn is_durable(&self, save: u32) -> bool {
+        save <= self.done
+    }
+
+    pub fn has_no_save(&self) -> bool {
+        self.asked == 0
+    }
+
+    pub fn is_recoverable(&self) -> bool {
+        self.recoverable
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.digest
     }
 }

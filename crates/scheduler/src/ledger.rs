@@ -3,6 +3,14 @@
 //! It commits one attempt for each slice, whatever its plan version, and none for a slice that was
 //! retired. Readers are given manifests, which name committed attempts only. So whatever else a
 //! worker writes, however late, is never read.
+//!
+//! Other modules may read its entries, but only the ledger's own methods change them. What those
+//! methods keep true is listed in [`invariants`].
+
+mod invariants;
+mod losses;
+mod manifests;
+mod replicas;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,27 +18,37 @@ use std::time::Duration;
 
 use pivotwell_planner::{PlannedSlice, Relay, Stage};
 use pivotwell_protocol::{
-    AttemptId, Bytes, ExchangeId, Finished, Join, JoinId, Layout, Piece, Rows, Size, StageId, Step,
-    WorkerId,
+    AttemptId, Bytes, Counts, ExchangeId, Finished, Join, JoinId, Layout, Piece, Rows, Size,
+    StageId, Step, WorkerId,
 };
 
-use crate::copies::{Spare, copier_of};
+pub use self::losses::{Loss, Moved};
+use self::manifests::Published;
+pub use self::manifests::blocks_of;
+pub use self::replicas::is_copier;
+use self::replicas::{Replica, copier_of};
+use crate::journal::Commit;
 use crate::locality::Locality;
-use crate::manifests::Published;
-use crate::stragglers::Timing;
 
+use crate::stragglers::Timing;
+use crate::workers::Worker;
+
+/// The holder of an output that a takeover has replayed, until a worker claims it.
+pub const NOBODY: WorkerId = WorkerId(u32::MAX);
 /// However little a slice reads, it takes this part of the time of an average one.
 const LEAST_WEIGHT: f64 = 0.25;
 
 #[derive(Debug, Default)]
 pub struct Ledger {
-    pub stages: BTreeMap<StageId, StageEntry>,
-    pub exchanges: BTreeMap<ExchangeId, ExchangeEntry>,
+    stages: BTreeMap<StageId, StageEntry>,
+    exchanges: BTreeMap<ExchangeId, ExchangeEntry>,
     /// The attempts that may still commit. A report about any other is ignored.
-    pub attempts: BTreeMap<AttemptId, Attempt>,
+    attempts: BTreeMap<AttemptId, Attempt>,
     /// The stages that have slices waiting.
-    pub wanting: BTreeSet<StageId>,
-    pub next_attempt: AttemptId,
+    wanting: BTreeSet<StageId>,
+    next_attempt: AttemptId,
+    /// How many more changes of a slice's state may pass before the invariants are checked again.
+    changes_until_check: usize,
 }
 
 #[derive(Debug)]
@@ -41,31 +59,31 @@ pub struct StageEntry {
     pub locality: Locality,
     pub reads: BTreeSet<ExchangeId>,
     pub timing: Timing,
-    /// The workers that have committed a slice of it, and so have built its broadcasts.
+    /// The workers that have committed a slice of the stage, and so have built its broadcasts.
     pub committed_on: BTreeSet<WorkerId>,
-    /// After a failure, nothing of it is tried again before this time.
+    /// After a failure, no slice of the stage is tried again before this time.
     pub not_before: Duration,
     /// Joins whose broadcast was refused when a committed slice had to be computed again.
     pub refused: BTreeSet<JoinId>,
-    /// Of a stage that makes second copies: the position of the output that each slice copies.
+    /// If the stage makes replicas: the position of the output that each slice copies.
     pub copying: Option<Vec<usize>>,
 }
 
 #[derive(Debug, Default)]
 pub struct SliceEntry {
-    pub state: Slice,
+    pub state: SliceState,
     /// Where its outputs stand in their manifests, once it has committed. A recomputation takes
     /// the same places, so that slices which name them stay true.
     pub places: Option<Vec<(ExchangeId, usize)>>,
     pub failures: u32,
-    /// Its input against that of the stage's average slice.
+    /// The size of the slice's input, relative to that of the stage's average slice.
     pub weight: f64,
     /// What its running attempt has read of exchanges so far.
     pub shuffled: Bytes,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
-pub enum Slice {
+pub enum SliceState {
     #[default]
     Waiting,
     Running {
@@ -92,19 +110,20 @@ pub struct ExchangeEntry {
     /// The positions of the outputs that cannot be read at present.
     pub lost: BTreeSet<usize>,
     /// Some of its outputs could come out differently if they were computed again.
-    pub unrepeatable: bool,
-    /// The positions of such outputs that have rows, until their copies are asked for.
-    pub uncopied: BTreeSet<usize>,
-    /// It may have been read while some of those had no other worker to be copied to.
-    pub went_without: bool,
-    /// For each position whose copy has been asked for, the slice that makes it.
-    pub copiers: BTreeMap<usize, usize>,
+    unrepeatable: bool,
+    /// The positions of such outputs that have rows, until their replicas are asked for.
+    unreplicated: BTreeSet<usize>,
+    /// The exchange may have been read while some of those outputs had no other worker to be copied to.
+    went_without: bool,
+    /// For each position whose replica has been asked for, the slice that makes it.
+    copiers: BTreeMap<usize, usize>,
     /// For each other exchange, the unrepeatable stages that wrote both: as their rows, or their marks.
-    pub siblings: BTreeMap<ExchangeId, BTreeSet<StageId>>,
-    pub published: Published,
-    /// Of a relay: how many of its outputs have yet to be written for the first time.
+    siblings: BTreeMap<ExchangeId, BTreeSet<StageId>>,
+    published: Published,
+    /// If a relay writes the exchange: how many of its outputs have yet to be written for the first
+    /// time.
     pub unwritten: usize,
-    /// Of a relay: `outputs` is this many lists, one after another, that hold the same rows.
+    /// If a relay writes the exchange: `outputs` is this many lists in a row, each with the same rows.
     pub copies: usize,
 }
 
@@ -117,16 +136,17 @@ pub struct OutputEntry {
     /// Empty while the output is only a place that a relay has yet to fill.
     pub address: String,
     pub rows: Rows,
-    pub spare: Option<Spare>,
-    /// Copies that are not in use and may still exist, as on a worker that is only silent.
-    pub aside: Vec<Spare>,
+    /// A second copy on another worker, which only unrepeatable outputs have.
+    pub replica: Option<Replica>,
+    /// Replicas that are not in use and may still exist, as on a worker that is only silent.
+    pub standby: Vec<Replica>,
 }
 
 /// Attempts that can no longer commit. Their workers should stop them and drop what they wrote.
 pub type Dismissed = Vec<(AttemptId, WorkerId)>;
 
 impl StageEntry {
-    /// Whether the planner follows it. It does not follow stages that only copy.
+    /// Whether the planner follows the stage. It does not follow copiers and relays.
     pub fn is_planned(&self) -> bool {
         self.copying.is_none() && self.stage.relay.is_none()
     }
@@ -137,7 +157,29 @@ impl StageEntry {
 }
 
 impl Ledger {
-    pub fn add_stage(&mut self, stage: Stage) -> &mut StageEntry {
+    pub fn stages(&self) -> &BTreeMap<StageId, StageEntry> {
+        &self.stages
+    }
+
+    pub fn stage(&self, stage: StageId) -> &StageEntry {
+        &self.stages[&stage]
+    }
+
+    pub fn exchanges(&self) -> &BTreeMap<ExchangeId, ExchangeEntry> {
+        &self.exchanges
+    }
+
+    /// The attempts that may still commit.
+    pub fn attempts(&self) -> &BTreeMap<AttemptId, Attempt> {
+        &self.attempts
+    }
+
+    /// The stages that have slices waiting.
+    pub fn wanting(&self) -> &BTreeSet<StageId> {
+        &self.wanting
+    }
+
+    pub fn add_stage(&mut self, stage: Stage) {
         let pieces = stage.slices.iter().flat_map(|planned| &planned.slice.pieces);
         let sources =
             pieces.filter_map(
@@ -162,7 +204,7 @@ impl Ledger {
         };
         self.reserve_places(&mut entry);
         self.wanting.insert(entry.stage.id);
-        self.stages.entry(entry.stage.id).or_insert(entry)
+        self.stages.entry(entry.stage.id).or_insert(entry);
     }
 
     /// A relay's readers were cut before it ran, so its slices have their places from the start, and
@@ -186,8 +228,8 @@ impl Ledger {
     /// committed slices of a result are with the coordinator.
     pub fn relies_on(&self, worker: WorkerId) -> bool {
         let holds = |exchange: ExchangeId, output: &OutputEntry| {
-            let spare = output.spare.as_ref().map(|spare| spare.holder);
-            (output.holder == worker || spare == Some(worker)) && output.rows.0 > 0 && {
+            let replica = output.replica.as_ref().map(|replica| replica.holder);
+            (output.holder == worker || replica == Some(worker)) && output.rows.0 > 0 && {
                 let writer = &self.stages[&output.stage];
                 !writer.is_result() || writer.stage.fragment.sink.exchange != exchange
             }
@@ -205,27 +247,93 @@ impl Ledger {
             attempt.worker == worker && entry.copying.is_some()
         };
         outputs.any(|output| {
-            let mut copies = output.spare.iter().chain(&output.aside);
+            let mut copies = output.replica.iter().chain(&output.standby);
             output.rows.0 > 0 && (output.holder == worker || copies.any(|it| it.holder == worker))
         }) || self.attempts.values().any(makes)
     }
 
-    /// The attempt, the holder and the address of every output and of every copy.
-    pub fn locations(&mut self) -> impl Iterator<Item = (AttemptId, &mut WorkerId, &mut String)> {
+    /// After a takeover, `worker` has said that it has the outputs of the `held` attempts. Makes it
+    /// their holder, and returns those of the attempts that the ledger names, as outputs or as
+    /// replicas.
+    pub fn claim(
+        &mut self,
+        worker: WorkerId,
+        at: &str,
+        held: &BTreeSet<AttemptId>,
+    ) -> Vec<AttemptId> {
+        self.exchanges.values_mut().for_each(|entry| entry.published = Published::default());
         let outputs = self.exchanges.values_mut().flat_map(|exchange| &mut exchange.outputs);
         let written = outputs.filter(|output| !output.address.is_empty());
-        written.flat_map(|OutputEntry { attempt, holder, address, spare, aside, .. }| {
-            let copies = spare.iter_mut().chain(aside);
-            let copies = copies.map(|it| (it.attempt, &mut it.holder, &mut it.address));
-            [(*attempt, holder, address)].into_iter().chain(copies)
-        })
+        let locations = written.flat_map(
+            |OutputEntry { attempt, holder, address, replica, standby, .. }| {
+                let replicas = replica.iter_mut().chain(standby);
+                let replicas = replicas.map(|it| (it.attempt, &mut it.holder, &mut it.address));
+                [(*attempt, holder, address)].into_iter().chain(replicas)
+            },
+        );
+        let mut claimed = Vec::new();
+        for (attempt, holder, address) in locations.filter(|it| held.contains(&it.0)) {
+            (*holder, *address) = (worker, at.to_owned());
+            claimed.push(attempt);
+        }
+        claimed
     }
 
-    /// Moves a slice on, and dismisses the attempts that were running it.
-    pub fn set(&mut self, stage: StageId, slice: usize, state: Slice) -> Dismissed {
+    /// Translates each slice's preferred worker into the id that this coordinator knows it by.
+    pub fn rename_hints(&mut self, current_id: impl Fn(WorkerId) -> WorkerId) {
+        let slices = self.stages.values_mut().flat_map(|entry| &mut entry.stage.slices);
+        slices.for_each(|slice| slice.near = slice.near.map(&current_id));
+    }
+
+    /// Attempts that begin from now on have no lower id than `first`.
+    pub fn number_attempts_from(&mut self, first: AttemptId) {
+        self.next_attempt = self.next_attempt.max(first);
+    }
+
+    /// Begins an attempt that an earlier owner has committed, so that a replay can commit it too.
+    pub fn begin_replayed(&mut self, commit: Commit, now: Duration) {
+        let Commit { attempt, stage, slice, took, .. } = commit;
+        let next = std::mem::replace(&mut self.next_attempt, attempt);
+        self.begin(Attempt { stage, slice, worker: NOBODY, started_at: now });
+        self.number_attempts_from(next);
+        self.stages.entry(stage).and_modify(|stage| stage.timing.took += took);
+    }
+
+    /// Notes, for the stage's locality, that a slice is about to start `on` this worker.
+    pub fn note_start(&mut self, stage: StageId, slice: usize, on: &Worker, now: Duration) {
+        self.stages.entry(stage).and_modify(|entry| entry.locality.note_start(slice, on, now));
+    }
+
+    /// Notes how much a running attempt has read. Returns the attempt, if it may still commit.
+    pub fn note_progress(&mut self, id: AttemptId, counts: &Counts) -> Option<Attempt> {
+        let attempt = *self.attempts.get(&id)?;
+        self.stages.get_mut(&attempt.stage)?.slices[attempt.slice].shuffled = counts.shuffled;
+        Some(attempt)
+    }
+
+    /// Returns how often the attempt's slice has now failed.
+    pub fn count_failure(&mut self, attempt: &Attempt) -> Option<u32> {
+        let failures = &mut self.stages.get_mut(&attempt.stage)?.slices[attempt.slice].failures;
+        *failures += 1;
+        Some(*failures)
+    }
+
+    /// No slice of `stage` starts before `until`.
+    pub fn back_off(&mut self, stage: StageId, until: Duration) {
+        self.stages.entry(stage).and_modify(|entry| entry.not_before = entry.not_before.max(until));
+    }
+
+    /// From now on, each task of `stage` builds its own table for `join`.
+    pub fn refuse_broadcast(&mut self, stage: StageId, join: JoinId) {
+        self.stages.entry(stage).and_modify(|entry| _ = entry.refused.insert(join));
+    }
+
+    /// Changes a slice's state, and dismisses the attempts that were running it.
+    fn set(&mut self, stage: StageId, slice: usize, state: SliceState) -> Dismissed {
         let Some(entry) = self.stages.get_mut(&stage) else { return Vec::new() };
-        entry.locality.set_waiting(slice, state == Slice::Waiting);
-        if state == Slice::Waiting {
+        self.changes_until_check = self.changes_until_check.saturating_sub(1);
+        entry.locality.set_waiting(slice, state == SliceState::Waiting);
+        if state == SliceState::Waiting {
             entry.waiting.insert(slice)
         } else {
             entry.waiting.remove(&slice)
@@ -235,7 +343,8 @@ impl Ledger {
         } else {
             self.wanting.insert(stage)
         };
-        let Slice::Running { attempts } = std::mem::replace(&mut entry.slices[slice].state, state)
+        let SliceState::Running { attempts } =
+            std::mem::replace(&mut entry.slices[slice].state, state)
         else {
             return Vec::new();
         };
@@ -247,7 +356,7 @@ impl Ledger {
 
     fn running_mut(&mut self, attempt: &Attempt) -> Option<&mut Vec<AttemptId>> {
         match &mut self.stages.get_mut(&attempt.stage)?.slices[attempt.slice].state {
-            Slice::Running { attempts } => Some(attempts),
+            SliceState::Running { attempts } => Some(attempts),
             _ => None,
         }
     }
@@ -257,9 +366,11 @@ impl Ledger {
         let id = self.next_attempt.advance();
         match self.running_mut(&attempt) {
             Some(attempts) => attempts.push(id),
-            None => {
-                drop(self.set(attempt.stage, attempt.slice, Slice::Running { attempts: vec![id] }))
-            }
+            None => drop(self.set(
+                attempt.stage,
+                attempt.slice,
+                SliceState::Running { attempts: vec![id] },
+            )),
         }
         self.attempts.insert(id, attempt);
         id
@@ -271,7 +382,7 @@ impl Ledger {
         let attempts = self.running_mut(&attempt)?;
         attempts.retain(|&other| other != id);
         if attempts.is_empty() {
-            self.set(attempt.stage, attempt.slice, Slice::Waiting);
+            self.set(attempt.stage, attempt.slice, SliceState::Waiting);
         }
         Some(attempt)
     }
@@ -286,7 +397,7 @@ impl Ledger {
         now: Duration,
     ) -> Option<(Dismissed, bool)> {
         let Attempt { stage, slice, worker, started_at } = self.attempts.remove(&id)?;
-        let other_attempts = self.set(stage, slice, Slice::Committed { attempt: id });
+        let other_attempts = self.set(stage, slice, SliceState::Committed { attempt: id });
         let entry = self.stages.get_mut(&stage)?;
         entry.committed_on.insert(worker);
         let Timing { commits, weight, took, busy, shuffled } = &mut entry.timing;
@@ -307,15 +418,15 @@ impl Ledger {
                 holder: worker,
                 address: address.to_owned(),
                 rows: output.size.rows,
-                spare: None,
-                aside: Vec::new(),
+                replica: None,
+                standby: Vec::new(),
             };
             exchange.published = Published::default();
             let place = places.iter().find(|place| place.0 == output.exchange).map(|place| place.1);
             if !entry.stage.repeats(output.exchange) {
                 exchange.unrepeatable = true;
                 if output.size.rows.0 > 0 {
-                    exchange.uncopied.insert(place.unwrap_or(exchange.outputs.len()));
+                    exchange.unreplicated.insert(place.unwrap_or(exchange.outputs.len()));
                 }
                 let others =
                     outputs.iter().map(|it| it.exchange).filter(|&it| it != output.exchange);
@@ -369,8 +480,8 @@ impl Ledger {
         let outputs = self.exchanges.remove(&exchange).unwrap_or_default().outputs;
         let mut dismissed = self.retire(copier_of(exchange));
         for output in outputs {
-            dismissed.extend(output.spare.map(|spare| (spare.attempt, spare.holder)));
-            dismissed.extend(self.set(output.stage, output.slice, Slice::Retired));
+            dismissed.extend(output.replica.map(|replica| (replica.attempt, replica.holder)));
+            dismissed.extend(self.set(output.stage, output.slice, SliceState::Retired));
             dismissed.push((output.attempt, output.holder));
         }
         dismissed
@@ -382,7 +493,7 @@ impl Ledger {
         let relays: Vec<_> = entry.reads.iter().filter_map(|&id| self.relay_of(id)).collect();
         let uncommitted = self.uncommitted(stage).into_iter();
         let mut dismissed: Dismissed =
-            uncommitted.flat_map(|slice| self.set(stage, slice, Slice::Retired)).collect();
+            uncommitted.flat_map(|slice| self.set(stage, slice, SliceState::Retired)).collect();
         dismissed.extend(relays.into_iter().flat_map(|relay| self.retire(relay)));
         dismissed
     }
@@ -391,10 +502,10 @@ impl Ledger {
     pub fn resume_relay(&mut self, exchange: ExchangeId) {
         let Some(relay) = self.relay_of(exchange) else { return };
         // They are retired together.
-        let is_retired = |it: &SliceEntry| it.state == Slice::Retired;
+        let is_retired = |it: &SliceEntry| it.state == SliceState::Retired;
         if self.stages[&relay].slices.iter().any(is_retired) {
             for slice in self.uncommitted(relay) {
-                self.set(relay, slice, Slice::Waiting);
+                self.set(relay, slice, SliceState::Waiting);
             }
         }
     }
@@ -409,7 +520,8 @@ impl Ledger {
         (0..slices.len()).filter(|&slice| !self.has_committed(&slices[slice])).collect()
     }
 
-    /// Whether it ever has. A relay's slices have their places before they have run.
+    /// Whether the slice has ever committed. Its places do not show that, since a relay's slices have
+    /// theirs before they have run.
     pub fn has_committed(&self, slice: &SliceEntry) -> bool {
         slice.places.iter().flatten().any(|&(exchange, position)| {
             let entry = self.exchanges.get(&exchange);
@@ -425,7 +537,7 @@ mod tests {
     use super::*;
 
     /// Stage `id` reads the exchange of that number, and writes the next.
-    fn stage(id: u32, relay: Option<Relay>) -> Stage {
+    pub(super) fn stage(id: u32, relay: Option<Relay>) -> Stage {
         let (exchange, layout) = (ExchangeId(id + 1), Layout::Hashed(vec![]));
         let sink = Sink { exchange, columns: vec![], layout, sketch: vec![] };
         let source = Source::Exchange { columns: vec![] };

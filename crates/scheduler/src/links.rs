@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// So many peers are many in any cluster. In a small one, half of them are.
 const MANY_PEERS: usize = 8;
-/// One link says nothing of which end is at fault.
+/// Blame a worker only if two peers cannot reach it. With one, either end may be broken.
 const FEWEST_PEERS: usize = 2;
 /// How many others each worker is told of, to try as detours.
 const DETOURS: usize = 16;

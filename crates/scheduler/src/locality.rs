@@ -11,14 +11,16 @@ use std::time::Duration;
 use pivotwell_planner::Stage;
 use pivotwell_protocol::{DiskId, Piece, Slice, Task, WorkerId};
 
-use crate::ledger::{self, Attempt, StageEntry};
-use crate::placement::LOOKAHEAD;
-use crate::run::{Context, Run};
+use crate::ledger::{Attempt, Ledger, SliceState, StageEntry};
+
+use crate::context::Context;
 use crate::workers::Worker;
 
+/// How far down a stage's waiting slices to look for one whose input a free worker holds.
+pub const LOOKAHEAD: usize = 64;
 /// A free worker that has none of a stage's files is given a slice once no holder has taken one for
 /// this long.
-const PATIENCE: Duration = Duration::from_millis(30);
+const LOCALITY_TIMEOUT: Duration = Duration::from_millis(30);
 /// So many of a stage's slices are the planner's first sample, and are not put off for balance.
 const SAMPLE: usize = 16;
 /// A worker puts its own slices off for a holder who has more than this many more. Less is chance.
@@ -122,19 +124,19 @@ impl StageEntry {
                 return Some((slice, id));
             }
         }
-        let overdue = locality.taken_at.is_none_or(|at| cx.now >= at + PATIENCE);
+        let overdue = locality.taken_at.is_none_or(|at| cx.now >= at + LOCALITY_TIMEOUT);
         self.waiting.first().filter(|_| overdue).map(|&slice| (slice, free))
     }
 }
 
-impl Run {
+impl Ledger {
     /// The active workers that have a copy of what `attempt` scans.
     pub fn holders_of<'a>(
         &'a self,
         cx: &'a Context<'_>,
         attempt: &Attempt,
     ) -> impl Iterator<Item = (WorkerId, &'a Worker)> {
-        let disks = self.ledger.stages[&attempt.stage].locality.disks.get(attempt.slice);
+        let disks = self.stage(attempt.stage).locality.disks.get(attempt.slice);
         let holders = disks.into_iter().flatten().filter_map(|&disk| cx.workers.with_disk(disk));
         holders.filter(|(_, worker)| worker.takes_work())
     }
@@ -142,8 +144,8 @@ impl Run {
     /// Has a task ask for the files that its worker lacks where they will come soonest. The worker
     /// that it races is asked last.
     pub fn order_holders(&self, cx: &Context<'_>, task: &mut Task, attempt: &Attempt) {
-        let raced = match &self.ledger.slice(attempt.stage, attempt.slice).state {
-            ledger::Slice::Running { attempts } => Some(self.ledger.attempts[&attempts[0]].worker),
+        let raced = match &self.slice(attempt.stage, attempt.slice).state {
+            SliceState::Running { attempts } => Some(self.attempts()[&attempts[0]].worker),
             _ => None,
         };
         let delay = |disk| {

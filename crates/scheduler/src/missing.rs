@@ -11,11 +11,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pivotwell_protocol::{Error, FileId, Holder, Piece, SqlState, StageId, Task};
+use pivotwell_protocol::{Error, FileId, Holder, Piece, QueryId, Result, SqlState, StageId, Task};
 
+use crate::context::Context;
 use crate::event::{Action, Location};
-use crate::ledger::{Attempt, Slice};
-use crate::run::{Context, Run};
+use crate::ledger::{Attempt, Ledger, SliceState};
 
 /// From the first read that meets silence to the query's error, if no holder is waited for.
 const TIME_TO_FAIL: Duration = Duration::from_secs(10);
@@ -112,15 +112,12 @@ impl MissingFiles {
             }
         }
     }
-}
 
-impl Run {
     /// `attempt` could read no copy of `file`.
-    pub fn miss(&mut self, cx: &mut Context<'_>, attempt: &Attempt, file: FileId, error: Error) {
+    pub fn miss(&mut self, cx: &Context<'_>, attempt: &Attempt, file: FileId, error: Error) {
         let failing = cx.workers.pace().patience + TIME_FOR_DETOURS;
         let left = TIME_TO_FAIL.saturating_sub(failing);
-        let earlier =
-            self.files.missing.remove(&file).filter(|it| cx.now < it.deadline() + failing);
+        let earlier = self.missing.remove(&file).filter(|it| cx.now < it.deadline() + failing);
         let (Attempt { stage, slice, .. }, locate_at) = (*attempt, Some(cx.now));
         let missing = match earlier {
             Some(earlier) => Missing { error, stage, slice, locate_at, is_lost: false, ..earlier },
@@ -137,23 +134,22 @@ impl Run {
                 locate_at,
             },
         };
-        self.files.missing.insert(file, missing);
-        self.look_for_files(cx);
+        self.missing.insert(file, missing);
     }
 
-    /// Asks where the missing files are, or gives them up, if it is time to.
-    pub fn look_for_files(&mut self, cx: &mut Context<'_>) {
-        let MissingFiles { missing, lookups, .. } = &mut self.files;
+    /// Asks where the missing files are, if it is time to. Fails if one of them is given up.
+    pub fn search(&mut self, cx: &mut Context<'_>, query: QueryId, ledger: &Ledger) -> Result<()> {
+        let Self { missing, lookups, .. } = self;
         missing.retain(|_, missing| {
-            let stage = self.ledger.stages.get(&missing.stage);
+            let stage = ledger.stages().get(&missing.stage);
             match stage.map(|stage| &stage.slices[missing.slice].state) {
-                Some(Slice::Waiting) => {
+                Some(SliceState::Waiting) => {
                     if cx.now >= missing.retry_until {
                         missing.locate_at.get_or_insert(cx.now);
                     }
                     true
                 }
-                Some(Slice::Running { .. }) => true,
+                Some(SliceState::Running { .. }) => true,
                 _ => false,
             }
         });
@@ -165,28 +161,29 @@ impl Run {
         }
         let sought = || missing.iter().filter(|(_, it)| it.locate_at.is_some());
         // A second attempt that is still running may be on a worker that has the file.
-        let waits = |it: &Missing| self.ledger.slice(it.stage, it.slice).state == Slice::Waiting;
+        let waits = |it: &Missing| ledger.slice(it.stage, it.slice).state == SliceState::Waiting;
         if let Some((_, lost)) = sought().find(|(_, it)| it.is_given_up(cx.now) && waits(it)) {
-            let error = lost.error.clone();
-            return self.fail(error);
+            return Err(lost.error.clone());
         }
         if is_last || *lookups == 0 && sought().any(|(_, it)| it.locate_at <= Some(cx.now)) {
             *lookups += 1;
             let wanted = missing.iter().filter(|(_, it)| is_last || it.locate_at.is_some());
             let files = wanted.map(|(&file, _)| file).collect();
-            cx.actions.push(Action::Locate { query: self.id, files });
+            cx.actions.push(Action::Locate { query, files });
         }
+        Ok(())
     }
 
-    pub fn located(&mut self, cx: &mut Context<'_>, locations: Vec<(FileId, Location)>) {
-        self.files.lookups = self.files.lookups.saturating_sub(1);
+    /// Takes the answer to an [`Action::Locate`].
+    pub fn located(&mut self, cx: &Context<'_>, locations: Vec<(FileId, Location)>) {
+        self.lookups = self.lookups.saturating_sub(1);
         for (file, location) in locations {
-            let Some(missing) = self.files.missing.get_mut(&file) else { continue };
+            let Some(missing) = self.missing.get_mut(&file) else { continue };
             let is_final = missing.error.state == SqlState::DATA_CORRUPTED;
             match location {
                 Location::On(holders) => {
-                    self.files.missing.remove(&file);
-                    self.files.found.insert(file, holders);
+                    self.missing.remove(&file);
+                    self.found.insert(file, holders);
                     continue;
                 }
                 _ if missing.locate_at.is_none() => continue,
@@ -204,6 +201,5 @@ impl Run {
             let waits = cx.now >= missing.retry_until.min(missing.fail_at);
             missing.locate_at = waits.then_some(cx.now + TIME_BETWEEN_LOOKUPS);
         }
-        self.look_for_files(cx);
     }
 }

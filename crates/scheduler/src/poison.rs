@@ -11,7 +11,7 @@ use pivotwell_protocol::{
     AttemptId, Bytes, Error, Failure, Finished, QueryId, SqlState, StageId, WorkerId,
 };
 
-use crate::ledger::{Attempt, Ledger, Slice};
+use crate::ledger::{Attempt, Ledger, SliceState};
 use crate::workers::{Liveness, Workers};
 
 /// Programs above this size may together take one part in so many of a worker's memory.
@@ -111,14 +111,14 @@ impl Poison {
         ledger: &Ledger,
         workers: &Workers,
     ) -> Allowed {
-        let waiting = &ledger.stages[&stage].waiting;
+        let waiting = &ledger.stage(stage).waiting;
         let mut open = self.open(ledger).filter(|suspect| suspect.0 == stage).peekable();
         if open.peek().is_none() {
             return Allowed::Any;
         }
         let is_retrying = self.retry.is_some_and(|(id, worker)| {
             let worker = workers.get(worker).filter(|it| it.liveness == Liveness::Active);
-            ledger.attempts.contains_key(&id)
+            ledger.attempts().contains_key(&id)
                 || worker.is_some_and(|it| it.running.contains(&(query, id)))
         });
         let next = open.find(|suspect| !is_retrying && waiting.contains(&suspect.1));
@@ -145,8 +145,10 @@ impl Poison {
     /// The suspects that the query still needs.
     fn open<'a>(&'a self, ledger: &'a Ledger) -> impl Iterator<Item = (StageId, usize)> + 'a {
         self.suspects.iter().copied().filter(|&(stage, slice)| {
-            let entry = ledger.stages.get(&stage).and_then(|stage| stage.slices.get(slice));
-            entry.is_some_and(|it| matches!(it.state, Slice::Waiting | Slice::Running { .. }))
+            let entry = ledger.stages().get(&stage).and_then(|stage| stage.slices.get(slice));
+            entry.is_some_and(|it| {
+                matches!(it.state, SliceState::Waiting | SliceState::Running { .. })
+            })
         })
     }
 }

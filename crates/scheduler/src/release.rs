@@ -7,10 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use pivotwell_protocol::{AttemptId, Bytes, Order, Rows, Size, StageId, WorkerId};
+use pivotwell_protocol::{
+    AttemptId, Bytes, Finished, Order, QueryId, Rows, Size, StageId, WorkerId,
+};
 
+use crate::context::Context;
 use crate::event::Action;
-use crate::run::{Context, Run};
+use crate::journal::Journal;
+use crate::ledger::Ledger;
 
 /// No more of a result is begun while this much of it waits for the client.
 const WINDOW: Bytes = Bytes::mib(32);
@@ -49,15 +53,19 @@ struct Released {
 
 #[derive(Debug, Default)]
 pub struct Releases {
-    /// Of an ordered result: the slice that is due, and the later ones that have committed.
+    /// Result attempts that have finished on their workers, and are being fetched.
+    collecting: BTreeMap<AttemptId, Finished>,
+    /// If the result is ordered: the slice that is due, and the later ones that have committed.
     due: usize,
     early: BTreeMap<usize, Page>,
     unconsumed: VecDeque<Released>,
     /// The rows of the pages that are gone, because the client has them.
-    pub consumed: Rows,
+    consumed: Rows,
     consumed_bytes: Bytes,
     first_delivery: Option<Duration>,
     window: Option<Bytes>,
+    /// Since when the query has done nothing but wait for a client that reads nothing.
+    unread_since: Option<Duration>,
 }
 
 impl Releases {
@@ -122,37 +130,55 @@ impl Releases {
     }
 
     /// Whether a slice of the result may begin. The one that is due never waits for later ones.
-    /// `collecting` is what has finished and is still on its way to the coordinator.
-    pub fn admits(&self, slice: usize, collecting: Bytes) -> bool {
+    pub fn admits(&self, slice: usize) -> bool {
+        let collecting: Bytes = self.collecting.values().map(|it| it.outputs[0].size.bytes).sum();
         let unconsumed: Bytes = self.unconsumed.iter().map(|it| it.page.size.bytes).sum();
         let early = || self.early.values().map(|page| page.size.bytes).sum::<Bytes>();
         collecting + unconsumed < self.window.unwrap_or(WINDOW)
             && (slice <= self.due || early() < WINDOW)
     }
-}
 
-impl Run {
-    pub fn release(&mut self, page: Page) {
-        let place = self.ledger.stages[&page.stage].stage.ordered.then_some(page.slice);
-        for page in self.releases.add(place, page) {
-            self.totals.rows_streamed += page.size.rows;
-            let (through, save) = (self.totals.rows_streamed, self.journal.await_save());
-            self.releases.unconsumed.push_back(Released { page, through, save });
+    /// The coordinator has begun to fetch the rows of a result attempt.
+    pub fn begin_collecting(&mut self, attempt: AttemptId, finished: Finished) {
+        self.collecting.insert(attempt, finished);
+    }
+
+    pub fn end_collecting(&mut self, attempt: AttemptId) -> Option<Finished> {
+        self.collecting.remove(&attempt)
+    }
+
+    pub fn is_collecting(&self, attempt: AttemptId) -> bool {
+        self.collecting.contains_key(&attempt)
+    }
+
+    /// Takes a committed slice of the result. Each page that is now due gets the next row numbers
+    /// after `rows_streamed`, and waits for the journal's next save.
+    pub fn release(
+        &mut self,
+        page: Page,
+        ordered: bool,
+        rows_streamed: &mut Rows,
+        journal: &mut Journal,
+    ) {
+        for page in self.add(ordered.then_some(page.slice), page) {
+            *rows_streamed += page.size.rows;
+            let (through, save) = (*rows_streamed, journal.await_save());
+            self.unconsumed.push_back(Released { page, through, save });
         }
     }
 
     /// Gives out the pages that may go. Says whether the client needs nothing more of this owner.
-    pub fn deliver(&mut self, cx: &mut Context<'_>) -> bool {
-        for Released { page, through, save } in &mut self.releases.unconsumed {
+    pub fn deliver(&mut self, cx: &mut Context<'_>, query: QueryId, journal: &Journal) -> bool {
+        for Released { page, through, save } in &mut self.unconsumed {
             match page.page_state {
                 PageState::Delivered => continue,
-                PageState::Held if *save <= self.journal.done => {
+                PageState::Held if journal.is_durable(*save) => {
                     page.page_state = PageState::Delivered
                 }
                 _ => return false,
             }
-            self.releases.first_delivery.get_or_insert(cx.now);
-            let (query, attempt, checkpoint) = (self.id, page.attempt, self.journal.checkpoint());
+            self.first_delivery.get_or_insert(cx.now);
+            let (attempt, checkpoint) = (page.attempt, journal.checkpoint());
             cx.actions.push(Action::Release {
                 query,
                 attempt,
@@ -160,25 +186,44 @@ impl Run {
                 checkpoint,
             });
         }
-        !self.journal.recoverable || self.releases.unconsumed.is_empty()
+        !journal.is_recoverable() || self.unconsumed.is_empty()
     }
 
-    /// The client has this many rows, so their workers' copies can go, unless marks go with them.
-    pub fn consumed(&mut self, cx: &mut Context<'_>, rows: Rows) {
-        let results = self.ledger.stages.values().filter(|entry| entry.is_result());
+    /// The client has this many rows, so workers may drop those pages, unless the same attempts
+    /// also wrote marks.
+    pub fn consume(&mut self, cx: &mut Context<'_>, query: QueryId, rows: Rows, ledger: &Ledger) {
+        let results = ledger.stages().values().filter(|entry| entry.is_result());
         let marked =
             results.flat_map(|entry| entry.stage.fragment.joins()).any(|join| join.marks.is_some());
-        while let Some(had) = self.releases.unconsumed.pop_front_if(|it| it.through <= rows) {
-            let releases = &mut self.releases;
-            releases.consumed = had.through;
-            releases.consumed_bytes += had.page.size.bytes;
-            let reading = cx.now.saturating_sub(releases.first_delivery.unwrap_or(cx.now));
-            let lead = releases.consumed_bytes.0 as f64 * LEAD.div_duration_f64(reading.max(LEAD));
-            releases.window = Some(WIDEST_WINDOW.min(WINDOW + Bytes(lead as u64)));
+        while let Some(had) = self.unconsumed.pop_front_if(|it| it.through <= rows) {
+            self.consumed = had.through;
+            self.consumed_bytes += had.page.size.bytes;
+            let reading = cx.now.saturating_sub(self.first_delivery.unwrap_or(cx.now));
+            let lead = self.consumed_bytes.0 as f64 * LEAD.div_duration_f64(reading.max(LEAD));
+            self.window = Some(WIDEST_WINDOW.min(WINDOW + Bytes(lead as u64)));
             if !marked {
-                let attempt = had.page.attempt;
-                cx.send(had.page.holder, Order::Cancel { query: self.id, attempt });
+                cx.send(had.page.holder, Order::Cancel { query, attempt: had.page.attempt });
             }
         }
+    }
+
+    pub fn consumed(&self) -> Rows {
+        self.consumed
+    }
+
+    /// Forgets every page. Fetches that are under way are still answered, so they are remembered.
+    pub fn start_over(&mut self) {
+        let Self { collecting, unread_since, .. } = std::mem::take(self);
+        *self = Self { collecting, unread_since, ..Self::default() };
+    }
+
+    /// Notes whether the query now waits for nothing but its client.
+    pub fn set_unread(&mut self, is_unread: bool, now: Duration) {
+        self.unread_since = is_unread.then(|| self.unread_since.unwrap_or(now));
+    }
+
+    /// For how long the query has waited for nothing but its client, if it does.
+    pub fn unread_for(&self, now: Duration) -> Option<Duration> {
+        self.unread_since.map(|since| now - since)
     }
 }

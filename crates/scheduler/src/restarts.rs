@@ -1,4 +1,4 @@
-//! Has worn workers restart, one at a time, when that loses nothing.
+//! Has degraded workers restart, one at a time, when that loses nothing.
 //!
 //! One query can wear every worker at once. One restart at a time leaves a copy of every stored file
 //! within reach. A coordinator *pins* a worker whose restart would cost it more than the wear does,
@@ -11,7 +11,7 @@ use pivotwell_protocol::{Order, Wear, WorkerId};
 
 use crate::workers::{Worker, Workers};
 
-/// A worker must have been worn for so long, for the other coordinators to have pinned it.
+/// A worker must have been degraded for so long, for the other coordinators to have pinned it.
 const TIME_TO_PIN: Duration = Duration::from_millis(200);
 /// A write survives the restart of one holder after another, but may have to store its files again.
 const LONGEST_WAIT_FOR_WRITES: Duration = Duration::from_secs(120);
@@ -37,13 +37,13 @@ pub enum Reliance {
 
 #[derive(Debug, Default)]
 pub struct Restarts {
-    worn: BTreeMap<WorkerId, Worn>,
+    degraded: BTreeMap<WorkerId, Degraded>,
     current: Option<Restart>,
     not_before: Duration,
 }
 
 #[derive(Debug)]
-struct Worn {
+struct Degraded {
     since: Duration,
     /// By this coordinator.
     pinned: bool,
@@ -64,15 +64,15 @@ impl Restarts {
         workers: &Workers,
         reliance: impl Fn(WorkerId) -> Reliance,
     ) -> Vec<(WorkerId, Order)> {
-        self.worn
+        self.degraded
             .retain(|&id, it| workers.get(id).is_some_and(|w| it.pinned || w.wear != Wear::None));
         for (id, _) in workers.iter().filter(|(_, worker)| worker.wear != Wear::None) {
-            self.worn.entry(id).or_insert(Worn { since: now, pinned: false });
+            self.degraded.entry(id).or_insert(Degraded { since: now, pinned: false });
         }
         let (mut orders, mut candidates, mut is_under_way) = (Vec::new(), Vec::new(), false);
-        for (&id, worn) in &mut self.worn {
+        for (&id, degraded) in &mut self.degraded {
             let Some(worker) = workers.get(id) else { continue };
-            let (reliance, age) = (reliance(id), now - worn.since);
+            let (reliance, age) = (reliance(id), now - degraded.since);
             let pin = worker.wear != Wear::None
                 && match reliance {
                     Reliance::None => false,
@@ -83,7 +83,7 @@ impl Restarts {
                     Reliance::Write => age < LONGEST_WAIT_FOR_WRITES,
                     Reliance::Irreplaceable => true,
                 };
-            if std::mem::replace(&mut worn.pinned, pin) != pin {
+            if std::mem::replace(&mut degraded.pinned, pin) != pin {
                 orders.push((id, Order::Pin(pin)));
             }
             // Another coordinator may have ordered it.

@@ -13,13 +13,11 @@ use pivotwell_protocol::{
 };
 
 use crate::admission::{Admission, Elsewhere, Limits, Wait};
+use crate::context::Context;
 use crate::event::{Action, Event};
-use crate::expenses::Activity;
-use crate::journal::Entry;
-use crate::placement::{Placing, WORKERS_CONSIDERED};
+use crate::execution::{Placing, QueryExecution, WORKERS_CONSIDERED};
 use crate::poison;
 use crate::restarts::{self, Reliance, Restarts};
-use crate::run::{Context, Run};
 use crate::shares::Shares;
 use crate::workers::{Review, Worker, Workers};
 
@@ -30,16 +28,13 @@ const MOST_OFFERS: usize = 8;
 /// A query whose client has read nothing for this long gives up its place.
 const PARKED_AFTER: Duration = Duration::from_millis(200);
 
-/// One whose client has read nothing for this long keeps no heavily worn worker from restarting.
-const LONGEST_UNREAD_PIN: Duration = Duration::from_secs(10);
-
 #[derive(Debug, Default)]
 pub struct Scheduler {
     limits: Limits,
     workers: Workers,
-    /// The queued queries too.
-    running: BTreeMap<QueryId, Run>,
-    /// Those of them that have a slice to start.
+    /// Every query that has not ended, admitted or queued.
+    running: BTreeMap<QueryId, QueryExecution>,
+    /// The queries that have a slice to start.
     wanting: BTreeSet<QueryId>,
     admission: Admission,
     shares: Shares,
@@ -73,7 +68,7 @@ impl Scheduler {
         if lapse > OWN_LAPSE {
             self.workers.forgive(lapse);
             self.served_at = now.min(self.served_at + lapse);
-            self.running.values_mut().for_each(|run| run.files.forgive(lapse));
+            self.running.values_mut().for_each(|execution| execution.forgive(lapse));
         }
         let (mut actions, mut quiet) = (Vec::new(), true);
         for event in events {
@@ -96,7 +91,7 @@ impl Scheduler {
     }
 
     pub fn totals(&self, query: QueryId) -> Option<Totals> {
-        self.running.get(&query).map(Run::totals)
+        self.running.get(&query).map(QueryExecution::totals)
     }
 
     pub fn limits(&self) -> Limits {
@@ -123,17 +118,17 @@ impl Scheduler {
     }
 
     pub fn is_queued(&self, query: QueryId) -> bool {
-        self.running.get(&query).is_some_and(|run| run.trial.is_some())
+        self.running.get(&query).is_some_and(QueryExecution::is_queued)
     }
 
     pub fn wait(&self, query: QueryId) -> Option<Wait> {
-        let run = self.running.get(&query)?;
+        let execution = self.running.get(&query)?;
         let no_workers = (self.workers.slots() == 0).then_some(Wait::Workers);
-        self.admission.wait(query).or(no_workers).or_else(|| run.wait(self.now))
+        self.admission.wait(query).or(no_workers).or_else(|| execution.wait(self.now))
     }
 
     pub fn progress(&self, query: QueryId) -> Option<Progress> {
-        self.running.get(&query).map(|run| run.planner.slices())
+        self.running.get(&query).map(QueryExecution::slices)
     }
 
     /// The time of the last step.
@@ -142,8 +137,8 @@ impl Scheduler {
     }
 
     pub fn older_than(&self, age: Duration) -> Vec<QueryId> {
-        let old = self.running.values().filter(|run| run.trace.age(self.now) >= age);
-        old.map(|run| run.id).collect()
+        let old = self.running.iter().filter(|(_, execution)| execution.age(self.now) >= age);
+        old.map(|(&query, _)| query).collect()
     }
 
     pub fn queued(&self) -> usize {
@@ -152,52 +147,64 @@ impl Scheduler {
 
     /// A running query, as of the last step.
     pub fn profile(&self, query: QueryId) -> Option<Profile> {
-        self.running.get(&query).and_then(|run| run.trace.profile(&run.planner, self.now))
+        self.running.get(&query).and_then(|execution| execution.profile(self.now))
+    }
+
+    /// Checks the ledger of every query, at a cost that grows with all of their slices. Each query
+    /// also checks its own now and then, so this is for tests, which call it after every step.
+    pub fn check_invariants(&self) -> Result<(), Error> {
+        self.running.values().try_for_each(|execution| execution.ledger().check())
     }
 
     fn handle(&mut self, event: Event, actions: &mut Vec<Action>) {
         match event {
             Event::Submitted { query, user, planner, program, recoverable } => {
-                let run = Run::new(Term::first(query), planner, program, recoverable);
-                self.submit(run, user.into(), actions);
-                self.with_run(query, actions, |run, cx| run.enter(cx, &Entry::Started));
+                let execution =
+                    QueryExecution::new(Term::first(query), planner, program, recoverable);
+                self.submit(execution, user.into(), actions);
+                self.with_query(query, actions, QueryExecution::start);
             }
             Event::TakenOver { user, query: replayed } => {
-                let query = replayed.0.id;
+                let query = replayed.0.term().query;
                 self.submit(replayed.0, user.into(), actions);
-                self.with_run(query, actions, Run::claim);
+                self.with_query(query, actions, QueryExecution::claim);
             }
             Event::Stopped { query, error } => {
-                self.with_run(query, actions, |run, _| run.fail(error));
+                self.with_query(query, actions, |execution, _| execution.fail(error));
             }
-            Event::Saved { query } => self.with_run(query, actions, |run, _| run.journal.done += 1),
+            Event::Saved { query } => {
+                self.with_query(query, actions, |execution, _| execution.saved())
+            }
             Event::Reported { worker, report } => self.report(worker, report, actions),
             Event::Disconnected { worker } => self.remove_worker(worker, actions),
             Event::Collected { query, attempt, outcome } => {
-                self.with_run(query, actions, |run, cx| run.collected(cx, attempt, outcome))
+                self.with_query(query, actions, |execution, cx| {
+                    execution.collected(cx, attempt, outcome)
+                })
             }
             Event::Located { query, files } => {
-                self.with_run(query, actions, |run, cx| run.located(cx, files))
+                self.with_query(query, actions, |execution, cx| execution.located(cx, files))
             }
             Event::Consumed { query, rows } => {
-                self.with_run(query, actions, |run, cx| run.confirmed(cx, rows))
+                self.with_query(query, actions, |execution, cx| execution.confirmed(cx, rows))
             }
             Event::Tick => self.tick(actions),
         }
     }
 
-    fn submit(&mut self, run: Run, user: Arc<str>, actions: &mut Vec<Action>) {
-        let query = run.id;
+    fn submit(&mut self, mut execution: QueryExecution, user: Arc<str>, actions: &mut Vec<Action>) {
+        let query = execution.term().query;
         let scratch_percent = self.admission.limits_of(&user).scratch_percent;
-        let payer = Payer { user: user.to_string(), scratch_percent };
-        self.running.insert(query, Run { trial: Some(self.limits.trial), payer, ..run });
+        execution.charge_to(Payer { user: user.to_string(), scratch_percent });
+        execution.enqueue(self.limits.admission_budget);
+        self.running.insert(query, execution);
         self.shares.open(query, user.clone());
         self.admission.enqueue(query, user);
         self.check_program(query, |_| true, actions);
         self.admit(actions);
         if let Some(excess) = self.admission.excess(&self.limits) {
             let refusal = self.limits.refusal();
-            self.with_run(excess, actions, |run, _| run.fail(refusal));
+            self.with_query(excess, actions, |execution, _| execution.fail(refusal));
         }
     }
 
@@ -208,20 +215,18 @@ impl Scheduler {
         count: impl Fn(QueryId) -> bool,
         actions: &mut Vec<Action>,
     ) {
-        fn program(run: &Run) -> poison::Program<'_> {
-            poison::Program { query: run.id, user: &run.payer.user, bytes: run.program.len() }
-        }
-        let Some(run) = self.running.get(&query) else { return };
-        let others = self.running.values().filter(|it| it.id != query && count(it.id));
-        let failing = poison::check_program(&program(run), others.map(program), &self.workers);
+        let Some(execution) = self.running.get(&query) else { return };
+        let others = self.running.values().map(QueryExecution::program);
+        let others = others.filter(|it| it.query != query && count(it.query));
+        let failing = poison::check_program(&execution.program(), others, &self.workers);
         for (query, error) in failing.unwrap_or_else(|refusal| vec![(query, refusal)]) {
-            self.with_run(query, actions, |run, _| run.fail(error));
+            self.with_query(query, actions, |execution, _| execution.fail(error));
         }
     }
 
     fn report(&mut self, worker: WorkerId, report: Report, actions: &mut Vec<Action>) {
         if self.workers.hear(worker, self.now) {
-            self.running.values_mut().for_each(|run| run.welcome_back(worker));
+            self.running.values_mut().for_each(|execution| execution.welcome_back(worker));
         }
         match report {
             Report::Hello(hello) => self.add_worker(worker, hello, actions),
@@ -239,18 +244,22 @@ impl Scheduler {
                 let probes = self.workers.note_links(worker, &heartbeat.links).into_iter();
                 actions.extend(probes.map(|(worker, order)| Action::Send { worker, order }));
                 for (query, usage) in heartbeat.usage {
-                    if let Some(run) = self.running.get_mut(&query) {
-                        run.trace.expenses.used(worker, usage);
+                    if let Some(execution) = self.running.get_mut(&query) {
+                        execution.expenses().used(worker, usage);
                     }
                 }
                 for (query, error) in heartbeat.evicted {
-                    self.with_run(query, actions, |run, _| run.fail(error));
+                    self.with_query(query, actions, |execution, _| execution.fail(error));
                 }
                 for (query, holder) in &heartbeat.slow_sources {
-                    self.with_run(*query, actions, |run, cx| run.complain(cx, worker, holder));
+                    self.with_query(*query, actions, |execution, cx| {
+                        execution.complain(cx, worker, holder)
+                    });
                 }
                 for (query, attempt, counts) in &heartbeat.running {
-                    self.with_run(*query, actions, |run, cx| run.progress(cx, *attempt, counts));
+                    self.with_query(*query, actions, |execution, cx| {
+                        execution.progress(cx, *attempt, counts)
+                    });
                 }
             }
             Report::Ended { query, attempt, outcome, usage } => {
@@ -258,27 +267,29 @@ impl Scheduler {
                     == Some(true)
                 {
                     let used = outcome.as_ref().map(|it| it.counts.busy).unwrap_or_default();
-                    self.with_run(query, actions, |run, cx| {
-                        run.trace.expenses.used(worker, *usage);
-                        run.ended(cx, attempt, outcome);
-                        run.trace.expenses.reported(attempt);
+                    self.with_query(query, actions, |execution, cx| {
+                        execution.expenses().used(worker, *usage);
+                        execution.ended(cx, attempt, outcome);
+                        execution.expenses().reported(attempt);
                     });
                     self.shares.divide(used);
                 }
             }
-            Report::Holding { term, attempts } => self.with_run(term.query, actions, |run, cx| {
-                if run.epoch == term.epoch {
-                    run.holding(cx, worker, &attempts);
+            Report::Holding { term, attempts } => {
+                self.with_query(term.query, actions, |execution, cx| {
+                    if execution.term().epoch == term.epoch {
+                        execution.holding(cx, worker, &attempts);
+                    }
+                })
+            }
+            Report::Taken(by) => self.with_query(by.query, actions, |execution, _| {
+                if execution.term().epoch < by.epoch {
+                    execution.fail(Error::taken_over());
                 }
             }),
-            Report::Taken(by) => self.with_run(by.query, actions, |run, _| {
-                if run.epoch < by.epoch {
-                    run.fail(Error::taken_over());
-                }
-            }),
-            Report::Forked(term) => self.with_run(term.query, actions, |run, _| {
-                if run.epoch == term.epoch {
-                    run.fail(Error::journal_lost());
+            Report::Forked(term) => self.with_query(term.query, actions, |execution, _| {
+                if execution.term().epoch == term.epoch {
+                    execution.fail(Error::journal_lost());
                 }
             }),
             Report::Draining => self.workers.drain(worker, self.now),
@@ -294,23 +305,23 @@ impl Scheduler {
         }
         let is_first = self.workers.capacity(0).is_none();
         self.workers.add(id, hello, self.now);
-        self.running.values_mut().for_each(|run| run.trace.expenses.worker_joined(id));
+        self.running.values_mut().for_each(|execution| execution.expenses().worker_joined(id));
         if is_first {
             // Their programs have not been held against any budget.
             for query in self.running.keys().copied().collect::<Vec<_>>() {
                 self.check_program(query, |other| other < query, actions);
             }
         }
-        let taken_over = self.running.values().filter(|run| run.takeover.is_some());
-        for query in taken_over.map(|run| run.id).collect::<Vec<_>>() {
-            self.with_run(query, actions, |run, cx| run.open(cx, id));
+        let taken_over = self.running.values().filter(|execution| execution.was_taken_over());
+        for query in taken_over.map(|execution| execution.term().query).collect::<Vec<_>>() {
+            self.with_query(query, actions, |execution, cx| execution.open(cx, id));
         }
     }
 
     fn remove_worker(&mut self, worker: WorkerId, actions: &mut Vec<Action>) {
         if self.workers.remove(worker).is_some() {
             actions.push(Action::Disconnect { worker });
-            self.with_each_run(actions, |run, cx| run.do_without(cx, worker));
+            self.with_each_query(actions, |execution, cx| execution.do_without(cx, worker));
         }
     }
 
@@ -333,7 +344,7 @@ impl Scheduler {
         drained.into_iter().for_each(|worker| self.remove_worker(worker, actions));
     }
 
-    fn restart_worn(&mut self, actions: &mut Vec<Action>) {
+    fn restart_degraded(&mut self, actions: &mut Vec<Action>) {
         let relies = |id| reliance(&self.running, &self.workers, id, self.now);
         let orders = self.restarts.tick(self.now, &self.workers, relies);
         actions.extend(orders.into_iter().map(|(worker, order)| Action::Send { worker, order }));
@@ -342,10 +353,10 @@ impl Scheduler {
     fn tick(&mut self, actions: &mut Vec<Action>) {
         let (silent, dead) = self.workers.overdue(self.now);
         for worker in silent {
-            self.with_each_run(actions, |run, cx| run.do_without(cx, worker));
+            self.with_each_query(actions, |execution, cx| execution.do_without(cx, worker));
         }
         dead.into_iter().for_each(|worker| self.remove_worker(worker, actions));
-        self.restart_worn(actions);
+        self.restart_degraded(actions);
         self.dismiss_drained(actions);
         self.workers.end_rests(self.now);
         self.review_links(actions);
@@ -361,16 +372,16 @@ impl Scheduler {
             );
             let error = Error::new(SqlState::INSUFFICIENT_RESOURCES, message)
                 .with_hint("Start a worker, and look at system.workers.");
-            self.with_each_run(actions, |run, _| run.fail(error.clone()));
+            self.with_each_query(actions, |execution, _| execution.fail(error.clone()));
         }
-        self.with_each_run(actions, |run, cx| {
-            run.tend_takeover(cx);
-            run.look_for_files(cx);
+        self.with_each_query(actions, |execution, cx| {
+            execution.tend_takeover(cx);
+            execution.search_for_files(cx);
         });
         self.displace_extra_tasks(actions);
         self.even_out_admission(actions);
         self.admit_and_place(actions, usize::MAX);
-        self.with_each_run(actions, Run::race_stragglers);
+        self.with_each_query(actions, QueryExecution::race_stragglers);
     }
 
     /// The coordinator can pass on about as much as one worker sends. So what one cut-off worker
@@ -384,12 +395,12 @@ impl Scheduler {
         }
         for &worker in before.difference(&cut_off) {
             if self.workers.get(worker).is_some_and(Worker::takes_work) {
-                self.running.values_mut().for_each(|run| run.welcome_back(worker));
+                self.running.values_mut().for_each(|execution| execution.welcome_back(worker));
             }
         }
         for &worker in cut_off.iter().filter(|_| cut_off.len() > 1) {
             if before.len() <= 1 || !before.contains(&worker) {
-                self.with_each_run(actions, |run, cx| run.do_without(cx, worker));
+                self.with_each_query(actions, |execution, cx| execution.do_without(cx, worker));
             }
         }
     }
@@ -397,7 +408,7 @@ impl Scheduler {
     /// Takes a place back on each worker that has more long tasks than it has places for.
     fn displace_extra_tasks(&mut self, actions: &mut Vec<Action>) {
         let started_at = |query, attempt| {
-            Some(self.running.get(&query)?.ledger.attempts.get(&attempt)?.started_at)
+            Some(self.running.get(&query)?.ledger().attempts().get(&attempt)?.started_at)
         };
         let extra_tasks = self
             .workers
@@ -408,26 +419,26 @@ impl Scheduler {
                 worker.displaced.retain(|query| self.running.contains_key(query));
                 worker.displaced.insert(query);
             });
-            self.with_run(query, actions, |run, cx| {
-                run.abandon(cx, attempt, DiscardReason::Displaced);
+            self.with_query(query, actions, |execution, cx| {
+                execution.abandon(cx, attempt, DiscardReason::Displaced);
             });
         }
     }
 
-    /// Takes a place back from a user who has many, for a query that its trial has not finished.
+    /// Takes a place back from a user who has many, for a query that has spent its admission budget.
     fn even_out_admission(&mut self, actions: &mut Vec<Action>) {
-        let has_been_tried =
-            |query| self.running.get(&query).is_some_and(|it| it.trial <= Some(it.service));
-        if let Some(query) = self.admission.take_back(&self.limits, has_been_tried) {
+        let has_spent_budget =
+            |query| self.running.get(&query).is_some_and(|it| !it.has_admission_budget_left());
+        if let Some(query) = self.admission.take_back(&self.limits, has_spent_budget) {
             actions.push(Action::Requeue { query });
-            self.with_run(query, actions, |run, _| run.trial = Some(run.service));
+            self.with_query(query, actions, |execution, _| execution.enqueue(Duration::ZERO));
         }
     }
 
     fn admit(&mut self, actions: &mut Vec<Action>) {
         while let Some(query) = self.admission.admit(&self.limits) {
             actions.push(Action::Start { query });
-            self.with_run(query, actions, |run, _| run.trial = None);
+            self.with_query(query, actions, |execution, _| execution.admit());
         }
     }
 
@@ -464,8 +475,9 @@ impl Scheduler {
             if !has_room(0) {
                 offers = offers.min(MOST_OFFERS);
             }
-            self.with_run(own.1, actions, |run, cx| {
-                let mut tries = std::iter::from_fn(|| run.wants_slots().then(|| run.place_one(cx)));
+            self.with_query(own.1, actions, |execution, cx| {
+                let mut tries =
+                    std::iter::from_fn(|| execution.wants_slots().then(|| execution.place_one(cx)));
                 let last = tries.find(|&placing| placing != Placing::Done);
                 offers -= usize::from(last == Some(Placing::NoRoom));
             });
@@ -473,89 +485,64 @@ impl Scheduler {
     }
 
     /// Acts on a query if it is running, and closes it if that ended it. A panic ends only it.
-    fn with_run(
+    fn with_query(
         &mut self,
         query: QueryId,
         actions: &mut Vec<Action>,
-        act: impl FnOnce(&mut Run, &mut Context<'_>),
+        act: impl FnOnce(&mut QueryExecution, &mut Context<'_>),
     ) {
         let Self { now, workers, shares, .. } = self;
         let mut cx = Context { now: *now, workers, shares, actions };
-        let Some(run) = self.running.get_mut(&query) else { return };
+        let Some(execution) = self.running.get_mut(&query) else { return };
         let step = || {
-            act(run, &mut cx);
-            run.flush(&mut cx);
+            act(execution, &mut cx);
+            execution.flush(&mut cx);
         };
         if catch_unwind(AssertUnwindSafe(step)).is_err() {
-            run.outcome = Some(Err(Error::internal("the query's scheduling broke an invariant")));
+            execution.fail_after_panic();
         }
-        if run.outcome.is_none() {
-            let wait = run.ledger.attempts.is_empty().then(|| run.wait(self.now)).flatten();
-            let activity = match wait {
-                Some(Wait::Slots) => Activity::Queued,
-                Some(Wait::Client) => Activity::WaitingForClient,
-                _ => Activity::Working,
-            };
-            run.trace.expenses.pass_time(self.now, self.workers.slots(), activity);
-            let is_unread = wait == Some(Wait::Client);
-            run.unread_since = is_unread.then(|| run.unread_since.unwrap_or(self.now));
-            if run.unread_since.is_some_and(|since| self.now - since >= PARKED_AFTER) {
-                self.admission.park(query);
-            } else if !is_unread && self.admission.resume(query) {
-                run.trial = Some(run.service + self.limits.trial);
+        if !execution.has_ended() {
+            match execution.note_activity(self.now, self.workers.slots()) {
+                Some(unread) if unread >= PARKED_AFTER => self.admission.park(query),
+                None if self.admission.resume(query) => {
+                    execution.enqueue(self.limits.admission_budget)
+                }
+                _ => {}
             }
-            self.shares.revise(query, run.need(&self.workers));
-            match run.wants_slots() {
+            self.shares.revise(query, execution.need(&self.workers));
+            match execution.wants_slots() {
                 true => self.wanting.insert(query),
                 false => self.wanting.remove(&query),
             };
-        } else if let Some(run) = self.running.remove(&query) {
-            let used = run.service;
-            run.close(&mut cx);
+        } else if let Some(execution) = self.running.remove(&query) {
+            let used = execution.slot_time_used();
+            execution.close(&mut cx);
             self.wanting.remove(&query);
             self.admission.remove(query);
             self.shares.close(query, used);
         }
     }
 
-    fn with_each_run(
+    fn with_each_query(
         &mut self,
         actions: &mut Vec<Action>,
-        act: impl Fn(&mut Run, &mut Context<'_>),
+        act: impl Fn(&mut QueryExecution, &mut Context<'_>),
     ) {
         for query in self.running.keys().copied().collect::<Vec<_>>() {
-            self.with_run(query, actions, &act);
+            self.with_query(query, actions, &act);
         }
     }
 }
 
 fn reliance(
-    running: &BTreeMap<QueryId, Run>,
+    running: &BTreeMap<QueryId, QueryExecution>,
     workers: &Workers,
     worker: WorkerId,
     now: Duration,
 ) -> Reliance {
-    let of_one = |run: &Run| {
-        // While all of its copies stand, a query survives the loss of any one worker.
-        let is_safe = || {
-            !run.ledger.lacks_copies()
-                && workers
-                    .by_load()
-                    .any(|(other, _)| other != worker && run.exclusions.favours(other, now))
-        };
-        let is_forgotten = run.unread_since.is_some_and(|since| now - since >= LONGEST_UNREAD_PIN);
-        let at_stake = if is_forgotten { Reliance::Precious } else { Reliance::Irreplaceable };
-        if run.journal.recoverable && run.releases.has_page_on(worker) {
-            return at_stake;
-        }
-        match run.ledger.relies_on(worker) {
-            false => Reliance::None,
-            true if run.ledger.has_unrepeatable_on(worker) && !is_safe() => at_stake,
-            true if run.planner.writes_files() => Reliance::Write,
-            true if run.ledger.has_unrepeatable_on(worker) => Reliance::Precious,
-            true => Reliance::Recomputable,
-        }
-    };
-    let opened = running.values().filter(|run| run.opened.contains(&worker));
-    opened.map(of_one).max().unwrap_or(Reliance::None)
+    running
+        .values()
+        .map(|execution| execution.reliance_on(worker, workers, now))
+        .max()
+        .unwrap_or(Reliance::None)
 }

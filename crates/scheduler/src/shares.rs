@@ -146,7 +146,7 @@ impl Shares {
 
     /// Divides slot time that some query has used.
     pub fn divide(&mut self, mut used: Duration) {
-        // What a user has no need of goes round again.
+        // Redistribute each user's unused share among the other users.
         while !used.is_zero() && self.sharing > 0 {
             let part = std::mem::take(&mut used) / self.sharing;
             for user in self.users.iter_mut().filter(|user| user.sharers() > 0) {

@@ -10,8 +10,6 @@ use std::time::Duration;
 
 use pivotwell_protocol::WorkerId;
 
-use crate::run::{Context, Run};
-
 /// Many readers are a quarter of the workers, within these bounds. Fewer may have slow links.
 const MANY_READERS: (usize, usize) = (2, 12);
 /// Complaints count together if they come within this time.
@@ -56,26 +54,20 @@ impl Rests {
 }
 
 impl Complaints {
-    /// Says whether this is the complaint that relieves the holder.
-    fn add(&mut self, reader: WorkerId, holder: WorkerId, workers: usize, now: Duration) -> bool {
+    /// Notes that `reader` waits for `holder`. Says whether the query should now do without the holder.
+    pub fn add(
+        &mut self,
+        reader: WorkerId,
+        holder: WorkerId,
+        workers: usize,
+        now: Duration,
+    ) -> bool {
         let readers = self.waiting.entry(holder).or_default();
         readers.insert(reader, now);
         readers.retain(|_, at| now < *at + AT_ONCE);
         readers.len() >= (workers / 4).clamp(MANY_READERS.0, MANY_READERS.1)
             && self.relieved.len() < (workers / SPARED_DIVISOR).max(1)
             && self.relieved.insert(holder)
-    }
-}
-
-impl Run {
-    /// `reader` is waiting far longer for the holder at `address` than for others.
-    pub fn complain(&mut self, cx: &mut Context<'_>, reader: WorkerId, address: &str) {
-        let Some(holder) = cx.workers.at(address) else { return };
-        if self.complaints.add(reader, holder, cx.workers.count(), cx.now) {
-            cx.workers.rest(holder, cx.now);
-            self.exclusions.avoid(holder);
-            self.do_without(cx, holder);
-        }
     }
 }
 

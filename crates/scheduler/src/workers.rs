@@ -10,12 +10,12 @@ use pivotwell_protocol::{
 };
 
 use crate::links::{Links, choose_detours};
-use crate::patience::{self, Patience};
 use crate::restarts::LONGEST_RESTART;
 use crate::shares::CostCalibration;
 use crate::shares::Shares;
 use crate::slow_holders::Rests;
 use crate::stragglers::Slowness;
+use crate::timeouts::{self, SilenceTimeout};
 
 /// After this long a worker's stream is ended, and what it holds is given up for good.
 const DEAD_AFTER: Duration = Duration::from_secs(60);
@@ -88,12 +88,13 @@ pub struct Workers {
     by_disk: BTreeMap<DiskId, WorkerId>,
     /// Those that have asked to leave, even before their `Hello` was taken up.
     leaving: BTreeSet<WorkerId>,
-    /// By address, the worn ones that have begun to restart, and until when each is expected back.
+    /// By address, the degraded workers that have begun to restart, and until when each is expected
+    /// back.
     restarting: BTreeMap<String, Duration>,
     slots: u32,
     tasks_sent: u64,
     pub cost_calibration: CostCalibration,
-    patience: Patience,
+    silence_timeout: SilenceTimeout,
     by_address: BTreeMap<String, WorkerId>,
     links: Links,
     rests: Rests,
@@ -342,7 +343,7 @@ impl Workers {
     pub fn hear(&mut self, id: WorkerId, now: Duration) -> bool {
         let count = self.all.len();
         let Some(worker) = self.all.get_mut(&id) else { return false };
-        self.patience.observe(now.saturating_sub(worker.heard_at), now, count);
+        self.silence_timeout.observe(now.saturating_sub(worker.heard_at), now, count);
         worker.heard_at = now;
         let was_silent = worker.liveness == Liveness::Silent;
         if was_silent {
@@ -447,7 +448,7 @@ impl Workers {
     }
 
     pub fn pace(&self) -> Pace {
-        patience::pace(self.all.len())
+        timeouts::pace(self.all.len())
     }
 
     /// The workers that must be told of a new pace, which they are then taken to keep.
@@ -462,7 +463,7 @@ impl Workers {
         let unheard = |limit| {
             self.iter().filter(move |(_, worker)| now.saturating_sub(worker.heard_at) > limit)
         };
-        let silent = unheard(self.patience.limit(now, self.all.len()))
+        let silent = unheard(self.silence_timeout.limit(now, self.all.len()))
             .filter(|(_, worker)| worker.liveness == Liveness::Active);
         let silent: Vec<_> = silent.map(|(id, _)| id).collect();
         let dead = unheard(DEAD_AFTER).map(|(id, _)| id).collect();

@@ -10,7 +10,7 @@ use pivotwell_protocol::profile::{
 use pivotwell_protocol::{Rows, StageId, StepUsage};
 
 use super::{Expenses, StageExpenses};
-use crate::copies::is_copier;
+use crate::ledger::is_copier;
 
 /// Of more steps than this, the cheapest are shown as one.
 const MAX_STEPS: usize = 500;

@@ -114,7 +114,9 @@ impl Story {
     }
 
     fn step(&mut self, event: Event) {
-        for action in self.scheduler.step(self.now, event) {
+        let actions = self.scheduler.step(self.now, event);
+        assert_eq!(self.scheduler.check_invariants(), Ok(()));
+        for action in actions {
             match action {
                 Action::Send { worker, order: Order::Run(task) } => {
                     self.running.push((worker, task))

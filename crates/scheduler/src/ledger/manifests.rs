@@ -10,7 +10,7 @@ use pivotwell_protocol::{
     Blocks, ExchangeId, Fragment, Manifest, OutputLocation, Piece, Rows, Slice, Task, WorkerId,
 };
 
-use crate::ledger::{ExchangeEntry, Ledger, OutputEntry};
+use super::{ExchangeEntry, Ledger, OutputEntry};
 
 /// A manifest this short is sent whole, once.
 const FEW_OUTPUTS: usize = 32;

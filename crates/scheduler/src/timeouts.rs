@@ -19,12 +19,12 @@ const SILENCE_FACTOR: u32 = 3;
 const HALF_LIFE: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
-pub struct Patience {
+pub struct SilenceTimeout {
     /// The longest silence that is still remembered, and when it ended.
     longest: (Duration, Duration),
 }
 
-impl Patience {
+impl SilenceTimeout {
     /// A worker has spoken, after this `silence`.
     pub fn observe(&mut self, silence: Duration, now: Duration, workers: usize) {
         if silence * SILENCE_FACTOR > SHORTEST && silence > self.remembered(now) {
@@ -60,23 +60,23 @@ mod tests {
 
     const NOW: Duration = Duration::from_secs(1000);
 
-    fn after_a_pause(workers: usize) -> Patience {
-        let mut patience = Patience::default();
-        patience.observe(Duration::from_secs(30), NOW, workers);
-        patience
+    fn after_a_pause(workers: usize) -> SilenceTimeout {
+        let mut timeout = SilenceTimeout::default();
+        timeout.observe(Duration::from_secs(30), NOW, workers);
+        timeout
     }
 
     #[test]
-    fn a_small_cluster_learns_no_patience_from_a_pause() {
+    fn a_small_cluster_learns_no_longer_timeout_from_a_pause() {
         assert_eq!(after_a_pause(6).limit(NOW, 6), SHORTEST);
         assert_eq!(pace(6), Pace::default());
     }
 
     #[test]
     fn a_large_cluster_waits_longer_for_a_while_but_never_as_long_as_its_readers() {
-        let (patience, calm) = (after_a_pause(1000), Patience::default().limit(NOW, 1000));
-        let limit = patience.limit(NOW, 1000);
+        let (timeout, calm) = (after_a_pause(1000), SilenceTimeout::default().limit(NOW, 1000));
+        let limit = timeout.limit(NOW, 1000);
         assert!(limit > 3 * calm && limit < pace(1000).patience, "{limit:?}");
-        assert_eq!(patience.limit(NOW + 4 * HALF_LIFE, 1000), calm);
+        assert_eq!(timeout.limit(NOW + 4 * HALF_LIFE, 1000), calm);
     }
 }

@@ -19,20 +19,19 @@ use std::time::Duration;
 use pivotwell_planner::Planner;
 use pivotwell_protocol::profile::DiscardReason;
 use pivotwell_protocol::{
-    AttemptId, Bookmark, Costs, Error, Failure, Order, Owners, Result, Rows, SqlState, Term,
-    WorkerId,
+    AttemptId, Bookmark, Costs, Error, Failure, Owners, Result, Rows, SqlState, Term, WorkerId,
 };
 
-use crate::claims::Claims;
+use super::QueryExecution;
+use crate::claims::{Claims, Expectation};
+use crate::context::Context;
 use crate::event::Action;
-use crate::journal::{Author, Commit, Entry};
-use crate::ledger::{Attempt, Slice};
+use crate::journal::{Author, Entry};
+use crate::ledger::{NOBODY, SliceState};
 use crate::release::{Page, PageState};
-use crate::run::{Context, Run};
+
 use crate::workers::Liveness;
 
-/// Holds what no worker has claimed yet.
-pub const NOBODY: WorkerId = WorkerId(u32::MAX);
 /// How long a worker has to claim its outputs before they are computed again.
 const TIME_TO_CLAIM: Duration = Duration::from_millis(1500);
 const TIME_BETWEEN_FETCHES: Duration = Duration::from_millis(500);
@@ -40,12 +39,12 @@ const MAX_FAILED_FETCHES: u32 = 200;
 
 /// A query as its journal left it, ready for [`Event::TakenOver`](crate::Event::TakenOver).
 #[derive(Debug)]
-pub struct Replayed(pub(crate) Run);
+pub struct Replayed(pub(crate) QueryExecution);
 
 #[derive(Debug, Default)]
 pub struct Takeover {
-    pub began: Duration,
-    pub claims: Claims,
+    began: Duration,
+    claims: Claims,
     owners: Owners,
     /// Whether the time to claim is over, and work goes on.
     settled: bool,
@@ -70,14 +69,15 @@ impl Replayed {
         saves: &[bytes::Bytes],
         client: Option<Bookmark>,
     ) -> Result<Self> {
-        let (mut run, mut takeover) = (Run::new(term, planner, program, true), Takeover::default());
+        let (mut query, mut takeover) =
+            (QueryExecution::new(term, planner, program, true), Takeover::default());
         let (workers, shares, actions) = &mut Default::default();
         let cx = &mut Context { now: Duration::ZERO, workers, shares, actions };
         let checkpoint = client.and_then(|it| it.checkpoint);
         // The most rows that the client can have been given from this journal, as it now stands.
         let mut vouched_for = Rows(0);
         for save in saves {
-            let (author, mut rest) = run.journal.read(save)?;
+            let (author, mut rest) = query.journal.read(save)?;
             takeover.owners.0.insert(author.epoch, author.id);
             while !rest.is_empty() {
                 let entry;
@@ -87,33 +87,33 @@ impl Replayed {
                         takeover.known_as.insert(commit.attempt, commit.worker);
                     }
                     Entry::Replaced { lost, .. } => {
-                        let page = run.releases.pages().find(|it| it.0.attempt == lost);
+                        let page = query.releases.pages().find(|it| it.0.attempt == lost);
                         vouched_for =
                             vouched_for.min(page.and_then(|it| it.1).unwrap_or(vouched_for));
                     }
                     _ => {}
                 }
                 takeover.claims.replay(&entry);
-                run.replay(cx, &entry)?;
+                query.replay(cx, &entry)?;
             }
-            if checkpoint.map_or(!author.is_adopter, |it| it == run.journal.checkpoint()) {
-                vouched_for = run.totals.rows_streamed;
+            if checkpoint.map_or(!author.is_adopter, |it| it == query.journal.checkpoint()) {
+                vouched_for = query.totals.rows_streamed;
             }
         }
         if let Some(Bookmark { rows, .. }) = client {
-            if rows < run.releases.consumed {
+            if rows < query.releases.consumed() {
                 return Err(cannot_resume(rows));
             } else if rows > vouched_for {
                 return Err(Error::journal_lost());
             }
-            run.consumed(cx, rows);
+            query.releases.consume(cx, term.query, rows, &query.ledger);
         }
         takeover.owners.0.insert(term.epoch, id);
-        run.journal.caught_up(Author { epoch: term.epoch, id, is_adopter: client.is_none() });
-        run.forget_pages();
-        run.ledger.next_attempt = run.ledger.next_attempt.max(term.first_attempt());
-        run.takeover = Some(takeover);
-        Ok(Self(run))
+        query.journal.caught_up(Author { epoch: term.epoch, id, is_adopter: client.is_none() });
+        query.forget_pages();
+        query.ledger.number_attempts_from(term.first_attempt());
+        query.takeover = Some(takeover);
+        Ok(Self(query))
     }
 
     /// The journal holds no costs, so the new owner is told those of the earlier ones.
@@ -130,19 +130,14 @@ impl Takeover {
     }
 }
 
-impl Run {
+impl QueryExecution {
     fn replay(&mut self, cx: &mut Context<'_>, entry: &Entry<'_>) -> Result<()> {
         match *entry {
-            Entry::Committed { commit: Commit { attempt, stage, slice, took, .. }, .. } => {
-                let next = std::mem::replace(&mut self.ledger.next_attempt, attempt);
-                self.ledger.begin(Attempt { stage, slice, worker: NOBODY, started_at: cx.now });
-                self.ledger.next_attempt = self.ledger.next_attempt.max(next);
-                self.ledger.stages.entry(stage).and_modify(|stage| stage.timing.took += took);
-            }
+            Entry::Committed { commit, .. } => self.ledger.begin_replayed(commit, cx.now),
             Entry::Copied { exchange, position, attempt, ref address } => {
-                self.ledger.set_spare(exchange, position, attempt, NOBODY, address);
+                self.ledger.set_replica(exchange, position, attempt, NOBODY, address);
             }
-            Entry::Checked { digest, .. } if digest != self.journal.digest => {
+            Entry::Checked { digest, .. } if digest != self.journal.digest() => {
                 return Err(Error::internal("the query's journal replays to another plan"));
             }
             Entry::Checked { attempts_retried, .. } => {
@@ -166,7 +161,7 @@ impl Run {
         self.trace.taken_over(cx.now);
         let workers: Vec<_> = cx.workers.iter().map(|(id, _)| id).collect();
         workers.into_iter().for_each(|worker| self.open(cx, worker));
-        if self.journal.asked == 0 {
+        if self.journal.has_no_save() {
             self.enter(cx, &Entry::Started);
         }
         // The journal must say that this term has a client before it gives out an adopter's pages.
@@ -183,7 +178,7 @@ impl Run {
         }
     }
 
-    pub fn awaits_claims(&self) -> bool {
+    pub(super) fn awaits_claims(&self) -> bool {
         self.takeover.as_ref().is_some_and(|takeover| !takeover.settled)
     }
 
@@ -196,19 +191,15 @@ impl Run {
         let held: BTreeSet<_> = attempts.iter().copied().collect();
         takeover.claims.hear(&claimant.hello.address, &held);
         let mut needless = held.clone();
-        for (attempt, holder, address) in self.ledger.locations().filter(|it| held.contains(&it.0))
-        {
+        for attempt in self.ledger.claim(worker, &claimant.hello.address, &held) {
             needless.remove(&attempt);
-            (*holder, *address) = (worker, claimant.hello.address.clone());
             takeover.aliases.extend(takeover.known_as.remove(&attempt).map(|old| (old, worker)));
         }
         for (page, _) in self.releases.pages().filter(|it| held.contains(&it.0.attempt)) {
             needless.remove(&page.attempt);
             page.holder = worker;
         }
-        let slices = self.ledger.stages.values_mut().flat_map(|entry| &mut entry.stage.slices);
-        slices.for_each(|slice| slice.near = slice.near.map(|near| takeover.current_id(near)));
-        self.ledger.exchanges.values_mut().for_each(|entry| entry.published = Default::default());
+        self.ledger.rename_hints(|near| takeover.current_id(near));
         self.dismiss(
             cx,
             needless.into_iter().map(|attempt| (attempt, worker)).collect(),
@@ -225,7 +216,8 @@ impl Run {
         if !takeover.settled {
             let unclaimed = self.ledger.relies_on(NOBODY) || self.releases.has_page_on(NOBODY);
             // Workers are still joining a coordinator that has just started.
-            let all_answered = cx.now > TIME_TO_CLAIM && takeover.answered == self.opened;
+            let all_answered =
+                cx.now > TIME_TO_CLAIM && takeover.answered == *self.deployment.workers();
             if unclaimed && !all_answered && waited < TIME_TO_CLAIM {
                 return;
             }
@@ -248,14 +240,14 @@ impl Run {
 
     fn recover_page(&mut self, cx: &mut Context<'_>, page: Page, untouched: bool) {
         let PageState::Missing { failed_at } = page.page_state else { return };
-        let entry = &self.ledger.stages[&page.stage];
+        let entry = self.ledger.stage(page.stage);
         let replaceable = untouched && (entry.stage.repeatable || self.totals.rows_streamed.0 == 0);
         let holder = cx.workers.get(page.holder).filter(|it| it.liveness == Liveness::Active);
         let worth_trying =
             failed_at.is_none_or(|at| !replaceable && cx.now > at + TIME_BETWEEN_FETCHES);
         if let Some(holder) = holder.filter(|_| worth_trying) {
             cx.actions.push(Action::Collect {
-                query: self.id,
+                query: self.term.query,
                 attempt: page.attempt,
                 exchange: entry.stage.fragment.sink.exchange,
                 holder: holder.hello.address.clone(),
@@ -274,10 +266,11 @@ impl Run {
     fn replace_page(&mut self, cx: &mut Context<'_>, page: Page) {
         let slice = self.ledger.slice(page.stage, page.slice);
         let place = slice.places.iter().flatten().next();
-        let (Slice::Committed { .. }, Some(&(exchange, position))) = (&slice.state, place) else {
+        let (SliceState::Committed { .. }, Some(&(exchange, position))) = (&slice.state, place)
+        else {
             return;
         };
-        let output = self.ledger.exchanges[&exchange].outputs[position].clone();
+        let output = self.ledger.exchanges()[&exchange].outputs[position].clone();
         if output.attempt == page.attempt {
             return self.recompute(cx, exchange, &output);
         }
@@ -292,7 +285,7 @@ impl Run {
     }
 
     /// Takes the outcome of a fetch if it was for a missing page, and says whether it was.
-    pub fn refetched(
+    pub(super) fn refetched(
         &mut self,
         now: Duration,
         id: AttemptId,
@@ -324,14 +317,27 @@ impl Run {
         self.releases.pages().filter(|it| it.0.attempt == attempt).for_each(|it| change(it.0));
     }
 
+    /// Says whether the output of an earlier owner's attempt may yet turn up, and journals the wait.
+    pub(super) fn waits_for(&mut self, cx: &mut Context<'_>, attempt: AttemptId) -> bool {
+        let Some(takeover) = &mut self.takeover else { return false };
+        let Expectation::Awaited(time) = takeover.claims.expect(attempt, cx.now - takeover.began)
+        else {
+            return false;
+        };
+        if let Some(time) = time {
+            self.enter(cx, &Entry::Waited { attempt, time });
+        }
+        true
+    }
+
+    pub fn was_taken_over(&self) -> bool {
+        self.takeover.is_some()
+    }
+
     /// Sends a worker the program, unless it has it.
     pub fn open(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
-        if self.opened.insert(worker) {
-            let (program, recoverable) = (self.program.clone(), self.journal.recoverable);
-            let (term, payer) = (self.term(), self.payer.clone());
-            let owners = self.takeover.as_ref().map(|it| it.owners.clone()).unwrap_or_default();
-            cx.send(worker, Order::Open { term, program, recoverable, payer, owners });
-        }
+        let owners = self.takeover.as_ref().map(|it| &it.owners);
+        self.deployment.open(cx, worker, self.term, self.journal.is_recoverable(), owners);
     }
 }
 

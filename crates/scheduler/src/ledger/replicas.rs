@@ -1,9 +1,9 @@
-//! Second copies of outputs that could not be computed again to the same effect.
+//! Replicas of unrepeatable outputs: those that could not be recomputed to the same effect.
 //!
 //! Before such an exchange is read by slices that commit one by one, another worker copies each of
-//! its outputs, and all that the same slices wrote elsewhere. The copying is a stage like any other,
-//! of the scheduler's own. When a holder is lost, the copy takes the output's place, and is copied
-//! in turn.
+//! its outputs, and all that the same slices wrote elsewhere. The *copier* is a stage like any
+//! other, but the scheduler makes it and the planner does not know of it. When a holder is lost, the
+//! replica takes the output's place, and is copied in turn.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,18 +15,18 @@ use pivotwell_protocol::{
     Sink, Slice as Input, Source, StageId, WorkerId,
 };
 
+use super::{Dismissed, Ledger, OutputEntry, SliceEntry, SliceState, StageEntry};
 use crate::journal::Entry;
-use crate::ledger::{Dismissed, Ledger, OutputEntry, Slice, SliceEntry, StageEntry};
 
-/// Where the second copy of an output is.
+/// Where a second copy of an output is.
 #[derive(Clone, Debug)]
-pub struct Spare {
+pub struct Replica {
     pub attempt: AttemptId,
     pub holder: WorkerId,
     pub address: String,
 }
 
-impl Spare {
+impl Replica {
     fn change_places(&mut self, output: &mut OutputEntry) {
         std::mem::swap(&mut self.attempt, &mut output.attempt);
         std::mem::swap(&mut self.holder, &mut output.holder);
@@ -49,7 +49,8 @@ impl Outputs {
     }
 }
 
-/// Counted down from the top, clear of the planner's stages.
+/// The id of the stage that copies `exchange`. These ids count down from the top, clear of the
+/// planner's.
 pub fn copier_of(exchange: ExchangeId) -> StageId {
     StageId(u32::MAX - exchange.0)
 }
@@ -84,10 +85,10 @@ impl Ledger {
         })
     }
 
-    /// Whether all that `stage` relies on has the copies it should have. If not, sets about making them.
-    /// If there is an `only` worker that could make any, what it holds itself must do without,
-    /// unless another is `returning`.
-    pub fn ensure_copies(
+    /// Whether all that `stage` relies on has the copies it should have. If not, sets about making
+    /// them. If there is an `only` worker that could make any, what it holds itself must do
+    /// without, unless another is `returning`.
+    pub fn ensure_replicas(
         &mut self,
         stage: StageId,
         only: Option<WorkerId>,
@@ -108,7 +109,7 @@ impl Ledger {
             let is_due =
                 |output: &OutputEntry| outputs.contains(output) && Some(output.holder) != only;
             let may_copy = |&position: &usize| is_due(&entry.outputs[position]);
-            for position in entry.uncopied.extract_if(.., may_copy).collect::<Vec<_>>() {
+            for position in entry.unreplicated.extract_if(.., may_copy).collect::<Vec<_>>() {
                 self.ask_for_copy(exchange, position, version);
             }
             let entry = &self.exchanges[&exchange];
@@ -116,10 +117,10 @@ impl Ledger {
                 let output = &entry.outputs[position];
                 is_due(output) || returning && outputs.contains(output)
             };
-            copied &= !entry.uncopied.iter().any(is_awaited);
+            copied &= !entry.unreplicated.iter().any(is_awaited);
             let Some(copier) = self.stages.get(&copier_of(exchange)) else { continue };
             copied &= entry.copiers.iter().all(|(position, &slice)| {
-                matches!(copier.slices[slice].state, Slice::Committed { .. })
+                matches!(copier.slices[slice].state, SliceState::Committed { .. })
                     || !is_awaited(position)
             });
         }
@@ -164,16 +165,20 @@ impl Ledger {
         copier.slices.push(SliceEntry { weight: 1.0, ..SliceEntry::default() });
         copier.copying.get_or_insert_default().push(position);
         copier.reads.insert(exchange);
-        self.set(id, slice, Slice::Waiting);
+        self.set(id, slice, SliceState::Waiting);
     }
 
     /// Whether some output is short of a copy that its readers would have asked for.
-    pub fn lacks_copies(&self) -> bool {
-        let is_open = |it: &SliceEntry| matches!(it.state, Slice::Waiting | Slice::Running { .. });
+    pub fn lacks_replicas(&self) -> bool {
+        let is_open =
+            |it: &SliceEntry| matches!(it.state, SliceState::Waiting | SliceState::Running { .. });
         self.stages
             .values()
             .any(|entry| entry.copying.is_some() && entry.slices.iter().any(is_open))
-            || self.exchanges.values().any(|entry| entry.went_without && !entry.uncopied.is_empty())
+            || self
+                .exchanges
+                .values()
+                .any(|entry| entry.went_without && !entry.unreplicated.is_empty())
     }
 
     /// The worker that a slice must not run on, because it copies what that worker holds.
@@ -193,17 +198,17 @@ impl Ledger {
         let copier = &self.stages[&attempt.stage];
         let position = copier.copying.as_ref()?[attempt.slice];
         let exchange = copier.stage.fragment.sink.exchange;
-        self.set_spare(exchange, position, id, attempt.worker, address)?;
+        self.set_replica(exchange, position, id, attempt.worker, address)?;
         self.attempts.remove(&id);
         let other_attempts =
-            self.set(attempt.stage, attempt.slice, Slice::Committed { attempt: id });
+            self.set(attempt.stage, attempt.slice, SliceState::Committed { attempt: id });
         Some((
             other_attempts,
             Entry::Copied { exchange, position, attempt: id, address: address.to_owned().into() },
         ))
     }
 
-    pub fn set_spare(
+    pub fn set_replica(
         &mut self,
         exchange: ExchangeId,
         position: usize,
@@ -212,14 +217,15 @@ impl Ledger {
         address: &str,
     ) -> Option<()> {
         let output = &mut self.exchanges.get_mut(&exchange)?.outputs[position];
-        let earlier = output.spare.replace(Spare { attempt, holder, address: address.to_owned() });
-        output.aside.extend(earlier);
+        let earlier =
+            output.replica.replace(Replica { attempt, holder, address: address.to_owned() });
+        output.standby.extend(earlier);
         Some(())
     }
 
-    /// Does without `holder` for one output, if it has a copy. Says whether the copy took its place.
-    /// What a `silent` holder has is not forgotten: the other copy may yet be lost for good.
-    pub fn fall_back(
+    /// Does without `holder` for one output, if the output has a replica. Says whether the replica took
+    /// its place. What a `silent` holder has goes on standby, since the other copy may yet be lost too.
+    pub(super) fn fall_back(
         &mut self,
         (exchange, position): (ExchangeId, usize),
         holder: WorkerId,
@@ -229,7 +235,7 @@ impl Ledger {
         let output = &mut entry.outputs[position];
         let original = output.holder;
         let Some(mut copy) =
-            output.spare.take_if(|spare| holder == original || holder == spare.holder)
+            output.replica.take_if(|replica| holder == original || holder == replica.holder)
         else {
             return false;
         };
@@ -237,42 +243,41 @@ impl Ledger {
             copy.change_places(output);
             entry.published = Default::default();
         }
-        output.aside.extend(silent.then_some(copy));
-        self.forget_copy(exchange, position);
+        output.standby.extend(silent.then_some(copy));
+        self.forget_replica(exchange, position);
         holder == original
     }
 
-    /// Replaces the lost outputs of an exchange by copies that were set aside, where their holders
-    /// are `back`. What is replaced is set aside in its turn, unless its holder answers and so has
-    /// been found wanting.
-    pub fn take_up_copies(&mut self, exchange: ExchangeId, back: impl Fn(WorkerId) -> bool) {
+    /// Replaces the lost outputs of an exchange by standby replicas whose holders are `back`. The
+    /// replaced output goes on standby in turn, unless its holder answers and so has failed a read.
+    pub fn take_up_standbys(&mut self, exchange: ExchangeId, back: impl Fn(WorkerId) -> bool) {
         let Some(entry) = self.exchanges.get_mut(&exchange) else { return };
         entry.lost.retain(|&position| {
             let output = &mut entry.outputs[position];
-            let Some(usable) = output.aside.iter().position(|copy| back(copy.holder)) else {
+            let Some(usable) = output.standby.iter().position(|copy| back(copy.holder)) else {
                 return true;
             };
             let state = &self.stages[&output.stage].slices[output.slice].state;
-            if !matches!(state, Slice::Committed { .. }) {
+            if !matches!(state, SliceState::Committed { .. }) {
                 return true;
             }
-            let mut copy = output.aside.swap_remove(usable);
+            let mut copy = output.standby.swap_remove(usable);
             copy.change_places(output);
-            output.aside.extend(Some(copy).filter(|replaced| !back(replaced.holder)));
+            output.standby.extend(Some(copy).filter(|replaced| !back(replaced.holder)));
             entry.published = Default::default();
             false
         });
     }
 
     /// The output must be copied again, if it was copied before.
-    pub fn forget_copy(&mut self, exchange: ExchangeId, position: usize) {
+    pub(super) fn forget_replica(&mut self, exchange: ExchangeId, position: usize) {
         let copier = copier_of(exchange);
         let slice =
             self.exchanges.get(&exchange).and_then(|entry| entry.copiers.get(&position).copied());
-        if let Some(slice) = slice
-            .filter(|&slice| matches!(self.slice(copier, slice).state, Slice::Committed { .. }))
-        {
-            self.set(copier, slice, Slice::Waiting);
+        if let Some(slice) = slice.filter(|&slice| {
+            matches!(self.slice(copier, slice).state, SliceState::Committed { .. })
+        }) {
+            self.set(copier, slice, SliceState::Waiting);
         }
     }
 }
@@ -325,14 +330,14 @@ mod tests {
             &Finished { outputs: vec![Output::default()], ..Finished::default() },
             Duration::ZERO,
         );
-        ledger.set_spare(exchange, 0, AttemptId(9), second, "second");
+        ledger.set_replica(exchange, 0, AttemptId(9), second, "second");
 
         assert!(ledger.fall_back((exchange, 0), first, true));
         ledger.exchanges.entry(exchange).or_default().lost.insert(0);
-        ledger.take_up_copies(exchange, |_| false);
+        ledger.take_up_standbys(exchange, |_| false);
         assert!(!ledger.exchanges[&exchange].lost.is_empty());
 
-        ledger.take_up_copies(exchange, |worker| worker == first);
+        ledger.take_up_standbys(exchange, |worker| worker == first);
         let entry = &ledger.exchanges[&exchange];
         assert!(entry.lost.is_empty());
         assert_eq!((entry.outputs[0].attempt, entry.outputs[0].holder), (original, first));

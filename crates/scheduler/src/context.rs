@@ -1,0 +1,35 @@
+//! What one query may see of the cluster, and do to it, during one step of the scheduler.
+
+use std::time::Duration;
+
+use pivotwell_protocol::{Order, WorkerId};
+
+use crate::event::Action;
+use crate::shares::Shares;
+use crate::workers::{Liveness, Workers};
+
+pub struct Context<'a> {
+    pub now: Duration,
+    pub workers: &'a mut Workers,
+    pub shares: &'a Shares,
+    pub actions: &'a mut Vec<Action>,
+}
+
+impl Context<'_> {
+    /// An order for a worker that has left is dropped.
+    pub fn send(&mut self, worker: WorkerId, order: Order) {
+        if self.workers.get(worker).is_some() {
+            self.actions.push(Action::Send { worker, order });
+        }
+    }
+
+    /// A worker that has left is neither active nor silent.
+    pub fn is(&self, worker: WorkerId, liveness: Liveness) -> bool {
+        self.workers.get(worker).is_some_and(|worker| worker.liveness == liveness)
+    }
+
+    /// Empty if the worker has left.
+    pub fn address_of(&self, worker: WorkerId) -> String {
+        self.workers.get(worker).map(|worker| worker.hello.address.clone()).unwrap_or_default()
+    }
+}
