@@ -128,6 +128,33 @@ Each works by itself, and should be measured by itself.
 Steps 1 to 3 should be enough for the pauses. The false alarms on 512 machines need the first correction above, which can be
 made in `exchange/src/slow_sources.rs` at any time, and then steps 4, 5 and 7.
 
+## Recovery in time linear in the loss
+
+This is independent of the rule, and should come first. A shuffle of 770,000 slices that did without one of eight holders
+recomputed 13 slices a second. These are the places whose cost grows with what exists, and not with the event.
+
+| Place | Costs | Paid | Cure |
+|---|---|---|---|
+| `ensure_inputs` copies and sorts all lost outputs, and `take_up_standbys` walks them | The lost outputs | At each placement that reaches the reader, so about once for each recomputed slice | See below |
+| `recompute` calls `stop_readers` | The running attempts | For each lost output | Gather the positions, and call it once after the loop |
+| `recompute` looks through the pages, and for an unrepeatable output through all readers' slices | Those | For each lost output | Once for each call of `ensure_inputs` |
+| `Ledger::holder_of` searches for an attempt | The exchange's outputs | For each failed read | An index by holder, or the position in the failure |
+| `lose_outputs`, `relies_on` | All outputs of the query | For each verdict; at each tick while a worker drains | The same index |
+| `ensure_replicas` looks at every copier's slice | The replicas | For each placement of a reader | Count the unfinished ones |
+
+The first is the quadratic one. `ensure_inputs` has work to do only for a lost output whose slice is still `Committed`. So divide
+`ExchangeEntry::lost`: keep, for each writing stage, the set of those positions, and a count of the ones that are being
+recomputed. `lose_outputs` adds to the set, `reopen` moves from the set to the count, and a commit lowers the count.
+`ensure_inputs`, `take_up_standbys` and `restore_outputs` then walk only the set, which is empty after the first placement.
+That changes no action, so the check below applies. Make the set's contents a sixth invariant of the ledger.
+
+## How to show that a change alters no decision
+
+In the simulator's `World::step`, fold the time and the `Debug` text of each action into a hash, and for `Action::End` the
+outcome, the totals and the profile. Compare the hashes of the same seeds before and after. The reshaping of `Run` into
+`QueryExecution` was checked so, on 1,000 seeds of all six kinds. The first comparison differed in a few seeds, though all
+passed: a rename had also changed the hints of three errors, such as "Run the query again."
+
 ## Options that we would not build
 
 | Option | Why not |
