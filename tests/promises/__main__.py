@@ -33,6 +33,7 @@ STRIKES = WORKER + COORDINATOR
 KILLS = ["kill_workers", "kill_coordinator", "kill_all", "kill_all"]
 STALLS = ["pause", "pause_group", "cut_group", "isolate_group"]
 BLOWS, RESTART = ["kill", "slow", "cut_pair", *GROUP], ["kill_coordinator"]
+ABSENCES = ["kill", "pause", "isolate"]
 #: Coordinators, the catalog, the tables' copies, and each lane's kinds of fault and their seconds.
 SCENARIOS = {
     "calm": (1, "sqlite", [1, 2, 3], []),
@@ -49,6 +50,7 @@ SCENARIOS = {
     "alone": (1, "postgres", [2, 3], [(GRAVE, MEDIUM), (WORKER + DISK, SHORT)]),
     "long": (3, "postgres", [2, 3], [(["pause", "isolate", *GRAVE], LONG)]),
     "long_alone": (1, "postgres", [2, 3], [(["pause_coordinator", "pause_all"], [20, *LONG])]),
+    "quorum": (2, "postgres", [2, 3], [(ABSENCES, LONG)] * 2 + [(RESTART + CATALOG, SHORT)]),
     "retirements": (2, "sqlite", [2, 3], [(["retire"], BRIEF), (WORKER + DISK, SHORT)]),
     "backups": (2, "sqlite", [2, 3], [(["back_up"], BRIEF), (WORKER + DISK + COORDINATOR, SHORT)]),
     "recoveries": (2, "sqlite", [2, 3], [(["back_up"], BRIEF), (DISK, BRIEF), (STRIKES, SHORT)]),

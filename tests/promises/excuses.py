@@ -13,6 +13,15 @@ OUTAGES = ("crash_database", "lose_answers", "cut_from_database", "isolate_coord
 LOST = (None, "57P01", "08006")
 WRITES = ("append", "replace", "drop", "transaction")
 CHANGES = (*WRITES, "lie", "grant", "revoke")
+#: These leave a worker within reach of its coordinator, or put the coordinator to sleep as well.
+NO_ABSENCES = ("slow", "cut_link", "cut_peers", "cut_pair", "cut_group", "pause_all", "stall")
+NO_ABSENCES += ("damage_spills", "damage_outputs")
+#: The catalog's own errors. No other excuse for the same SQLSTATE applies to them.
+NO_QUORUM = "too few catalog replicas are reachable|but on too few of its replicas"
+NO_PROOF = "too few workers have joined to show that the catalog is the latest"
+STALE = "the catalog is older than the workers' files"
+#: No scenario takes a commit back under a running statement, so nothing excuses these.
+LOST_COMMITS = "lost a part of the query's journal|database may have been replaced|failed over to a"
 
 
 def is_open(it: dict) -> bool:
@@ -42,6 +51,12 @@ class Failure:
 
     def excuse(self) -> str | None:
         """The documented reason for the error, if there is one."""
+        if re.search(f"{STALE}|{LOST_COMMITS}", self.message):
+            return None
+        if re.search(NO_QUORUM, self.message):
+            return self._no_quorum()
+        if NO_PROOF in self.message:
+            return self._no_proof()
         if self.lost_its_coordinator():
             return "its coordinator died"
         tries = [self._silence, self._database, self._lost_rows, self._workers, self._file]
@@ -55,6 +70,35 @@ class Failure:
         states = (*LOST, "40001", "55000") if self.is_shell_query else LOST
         deaths = self.own(*(["kill_all"] if self.moves else DEATHS), faults=since_login)
         return self.state in states and bool(deaths)
+
+    def _no_quorum(self) -> str | None:
+        if self.state not in ("53000", "08007") or self.it["op"] not in CHANGES:
+            return None
+        waited = self._waited_for_replicas(lambda away, size: 2 * away >= size)
+        return "the catalog had no commit quorum for 45 s" if waited else None
+
+    def _no_proof(self) -> str | None:
+        """A proof is due after a fault of the coordinator or the database, until workers answer."""
+        if self.state != "55000" or not self._waited_for_replicas(lambda n, size: 2 * n > size):
+            return None
+        since = min(f["began"] for f in self._absences())
+        earlier = self.run.faults_in(since, self.it["ended"])
+        is_due = self.own(*DEATHS, *SLEEPS, *OUTAGES, faults=earlier)
+        return "the catalog had no proof for 45 s" if is_due else None
+
+    def _absences(self) -> list[dict]:
+        return [f for f in self.faults if f["kind"] not in NO_ABSENCES and self.run.workers_of(f)]
+
+    def _waited_for_replicas(self, are_too_many) -> bool:
+        """Whether too many of the catalog's replicas were away at every moment of the wait."""
+        end, absences = self.it["ended"] - 1, self._absences()
+
+        def lacks_replicas(at: float) -> bool:
+            replicas = self.run.replicas_at(at)
+            away = replicas & self.run.away(self.it, at, at, absences).keys()
+            return bool(replicas) and are_too_many(len(away), len(replicas))
+
+        return self.lasted >= 43 and all(lacks_replicas(end - n / 10) for n in range(421))
 
     def _silence(self) -> str | None:
         door, asleep = self.it["door"], self.own(*SLEEPS)

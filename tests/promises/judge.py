@@ -4,9 +4,11 @@ Each check yields one verdict for each piece of evidence: None if it held, or el
 """
 
 import collections
+import functools
 import json
 import math
 import re
+from datetime import datetime
 from pathlib import Path
 
 import numpy as np
@@ -50,14 +52,32 @@ class Run:
         """The shell may have turned to any coordinator."""
         return set(self.plan["doors"] if it["door"] == "shell" else [it["coordinator"]])
 
-    def away(self, it: dict, began: float, ended: float) -> dict[str, float]:
+    def away(
+        self, it: dict, began: float, ended: float, among: list[dict] | None = None
+    ) -> dict[str, float]:
         """The workers that were struck at some time in between, and since when."""
         since = {}
         for f in self.faults_in(began, ended):
+            if among is not None and f not in among:
+                continue
             if f["kind"] not in CUTS or set(f["nodes"]) & self.servers_of(it):
                 for worker in self.workers_of(f):
                     since[worker] = min(since.get(worker, math.inf), f["began"])
         return since
+
+    @functools.cached_property
+    def replica_sets(self) -> list[tuple[float, set[str]]]:
+        """Each set of the catalog's replicas and when it began, from the coordinators' logs."""
+        files = [*self.folder.glob("cluster/logs/*.log"), self.folder / "cluster" / "cluster.log"]
+        log = "\n".join(file.read_text(errors="replace") for file in files)
+        changes = re.findall(r'(\S+Z) .* the catalog has new replicas workers="(.*)"', log)
+        return [
+            (datetime.fromisoformat(at).timestamp(), set(names.split(", ")))
+            for at, names in sorted(changes)
+        ]
+
+    def replicas_at(self, at: float) -> set[str]:
+        return next((names for since, names in reversed(self.replica_sets) if since <= at), set())
 
     def had_rows(self, it: dict) -> bool:
         return it["rows"]["count"] or any(
@@ -124,7 +144,7 @@ def no_hang(run: Run):
     return (None if "ended" in it else f"{run.name(it)} never ended" for it in run.statements)
 
 
-@promise("A10 B1 B16 C1 C3 C7 C9 D12 D16-18  an error has a documented cause")
+@promise("A10 B1 B16 C1 C3 C7 C9 D12 D16-18 I3 I5  an error has a documented cause")
 def no_needless_failure(run: Run):
     for it in run.statements:
         needless = "error" in it and not Failure(run, it).excuse()
@@ -287,7 +307,7 @@ def whole_transactions(run: Run):
         yield f"{run.name(it)} did not see its own rows" if it.get("must_fail") else None
 
 
-@promise("D20 D22  a restored backup has the tables as they were while it was made")
+@promise("D20 D22 I2  a restored backup has the tables as they were while it was made")
 def restored_backup(run: Run):
     for read in run.sent("restored"):
         began, ended = read["as_of"]
@@ -332,11 +352,12 @@ def failed_exports(run: Run):
             yield f"{run.name(it)} left {it['left']}: {it['error']}" if it["left"] else None
 
 
-@promise("H1 H2  a GRANT or a REVOKE holds at once, at every coordinator")
+@promise("H1 H2 I8  a GRANT or a REVOKE holds at once, at every coordinator")
 def rights(run: Run):
     granted, doubtful = collections.defaultdict(bool), collections.defaultdict(set)
     for it in run.sent("grant", "revoke", "try"):
-        if it["op"] != "try" and is_confirmed(it):
+        is_in_effect = "the change is in the catalog" in it.get("error", {}).get("message", "")
+        if it["op"] != "try" and (is_confirmed(it) or is_in_effect):
             granted[it["guest"]] = it["op"] == "grant"
         elif it["op"] != "try" and is_open(it):
             doubtful[it["guest"]].add(it["op"] == "grant")

@@ -71,6 +71,8 @@ def emptied_backup(run: judge.Run) -> str:
 def stale_table(run: judge.Run) -> str:
     looks = [it for it in run.confirmed("look") if it["seen"]]
     last = [it for it in looks if it["table"] == looks[0]["table"]][-1]
+    if last["seen"] == looks[0]["seen"]:
+        raise LookupError
     last["seen"] = looks[0]["seen"]
     return "latest_tables"
 
