@@ -18,3 +18,7 @@ without any `*`. Such names are now lowered in the view's text, as those of view
 **Cost.** One plan for each earlier view with a `*`, once.
 
 **Test.** `test_s47_…` in `tests/bugs/test_remainders.py`, and some thirty views that the earlier programs really made, in `tests/upgrades/`.
+
+**Second try.** The fix had broken `test_q5_a_view_of_an_earlier_version_is_held_to_the_columns_that_it_finds`: names were lowered only in a view that lacks its time zone.
+They now also are in one that has no recorded reads and names a relation that does not exist. Four more views, with a `*` beside a count, a union, a join and a text of
+several lines, were made by `0e7f972` and `2a11e0a`. All kept their columns and rows.

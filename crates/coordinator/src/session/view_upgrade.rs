@@ -39,7 +39,9 @@ pub async fn upgrade_views(catalog: &Catalog) -> Result<()> {
             schema_of(&name.into()).is_some()
                 || written.iter().any(|it| it.0.index_of(name).is_ok())
         };
-        let lowered = |sql: &String| match is_of_earlier_version(view) {
+        let names = dialect::relations_of_view(&view.query).unwrap_or_default();
+        let lacks_a_relation = names.iter().any(|it| schema_of(it).is_none());
+        let lowered = |sql: &String| match is_of_earlier_version(view) || lacks_a_relation {
             true => dialect::with_names_lowered(sql, is_in_catalog),
             false => sql.clone(),
         };
