@@ -14,5 +14,11 @@ lost zone would have been forgotten while the write waited. Its disks now stay l
 
 **Tests.** `tests/bugs/test_zones.py`. [m1](m1-zone-of-many-workers.md)'s test lost one of two zones, and now has a third.
 
-**Cost.** A cluster of two zones stops writing while one is away. A cluster of one named zone does so if its coordinator starts while a worker that
-the catalog lists is away, until that one is back or retired.
+**Cost.** A cluster of two zones stops writing while one is away.
+
+**Second try.** A cluster of one named zone refused every write if its coordinator started while a listed worker was away, which `40717ff6` did not.
+No new record was needed. The catalog's replicas have their zones recorded, and are in two zones whenever the workers are. So a worker that has not joined counts
+by its zone there, or else not at all. Seven workers in two zones lost the larger zone for good: `ACCEPT CATALOG`, four retirements, a write and a recovery all worked.
+
+What is left is the first start after an upgrade, since earlier versions recorded no zone. A replica that has never joined the new version counts as in a zone of
+its own, until it joins, is replaced or is retired. Once it is replaced, its zone is not waited for.

@@ -9,8 +9,10 @@ import psycopg
 import pytest
 
 from harness.cluster import wait_until
+from tests.bugs import known_issue
 from tests.bugs.test_recovery import started
 from tests.bugs.test_storage import run
+from tests.bugs.test_upgrade import in_catalog
 
 ROWS = "SELECT n FROM t ORDER BY n"
 
@@ -70,3 +72,29 @@ def test_s49_a_write_goes_on_where_no_zone_is_left_alone(tmp_path, zones):
         cluster.workers[-1].kill()
         run(cluster, "INSERT INTO t VALUES (2)")
         assert run(cluster, ROWS) == [(1,), (2,)]
+
+
+@pytest.mark.parametrize(("zones", "away"), [("aaa", 1), ("aaaaaaa", 0), ("aaaaaaa", 6)])
+def test_s49_one_zone_is_enough_also_after_a_start_without_a_worker(tmp_path, zones, away):
+    with in_zones(tmp_path, zones) as (cluster, workers, _):
+        cluster.coordinator.kill()
+        workers[away].kill()
+        cluster.restart(cluster.coordinator)
+        wait_until(lambda: cluster.active_workers() == len(zones) - 1, "the workers")
+        run(cluster, "INSERT INTO t VALUES (2)")
+        assert run(cluster, ROWS) == [(1,), (2,)]
+
+
+@known_issue(
+    "after an upgrade, a worker that has yet to join counts as in a zone of its own",
+    fails_with="InsufficientResources 53000: .*need two zones",
+)
+def test_s49_one_zone_is_enough_after_an_upgrade_without_a_worker(tmp_path):
+    """The replicas are put back as the upgrade leaves them, since no zone was recorded before."""
+    with in_zones(tmp_path, "aaa") as (cluster, workers, _):
+        cluster.coordinator.kill()
+        workers[0].kill()
+        in_catalog(cluster, "UPDATE catalog_replicas SET zone = NULL")
+        cluster.restart(cluster.coordinator)
+        wait_until(lambda: cluster.active_workers() == 2, "the workers")
+        run(cluster, "INSERT INTO t VALUES (2)")

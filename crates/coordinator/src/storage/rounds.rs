@@ -346,7 +346,7 @@ impl Storage {
             asked.keeper && long_gone && !listed.contains(disk) && !all.disks[disk].retiring
         };
         let mut gone: Vec<_> = all.disks.keys().filter(is_spent).copied().collect();
-        let awaited = super::zones::awaited(&asked.members, all);
+        let awaited = super::zones::awaited(&asked.members, all, set);
         gone.retain(|disk| !awaited.contains(disk));
         if !(seen.is_empty() && gone.is_empty()) && self.is_proven() {
             self.0.catalog.note_disks(&seen, &gone)?;

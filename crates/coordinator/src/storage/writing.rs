@@ -209,9 +209,9 @@ impl Write {
         let reading = self.storage.blocking(|storage| {
             storage.record_disks()?;
             storage.0.catalog.refresh()?;
-            storage.0.catalog.manifests()
+            Ok((storage.0.catalog.manifests()?, storage.0.catalog.replica_set()?))
         });
-        let manifests = reading.await?;
+        let (manifests, set) = reading.await?;
         self.follow_repairs(files, &manifests);
         let asking = by_holder(files)
             .into_values()
@@ -220,7 +220,7 @@ impl Write {
         let stays = |it: &Arc<Holder>| manifests.disks.get(&it.disk).is_some_and(|it| !it.retiring);
         let mut disks = self.storage.0.disk_registry.borrow().writable();
         disks.retain(stays);
-        let zones = zones::needed(&self.storage.0.disk_registry.borrow().members, &manifests);
+        let zones = zones::needed(&self.storage.0.disk_registry.borrow().members, &manifests, &set);
         let (mut secured, mut short) = (files.to_vec(), Vec::new());
         for written in &mut secured {
             let mut source = written.file.clone();
