@@ -1,11 +1,13 @@
 """What `CREATE OR REPLACE TABLE` keeps of the table before it, and what it says of the rest."""
 
+import concurrent.futures
 import subprocess
 
 import pytest
 
 from harness import paths
-from harness.cluster import Cluster
+from harness.cluster import Cluster, wait_until
+from tests.bugs.test_storage import RUNNING, SLOW_NOTHING, run
 
 RULES = "(a int PRIMARY KEY, b int NOT NULL, c text DEFAULT 'x', UNIQUE (b, c))"
 
@@ -36,6 +38,36 @@ def test_copies_are_lowered_only_when_asked(connection, before, replacement, aft
     connection.execute(f"CREATE TABLE t WITH (copies = {before}) AS SELECT 1 AS n")
     connection.execute(f"CREATE OR REPLACE TABLE t {replacement}")
     assert connection.execute("SELECT copies FROM system.tables").fetchall() == [(after,)]
+
+
+@pytest.mark.parametrize(
+    ("script", "meanwhile", "refusal", "after"),
+    [
+        ("CREATE OR REPLACE TABLE t AS {}", 3, None, 3),
+        ("BEGIN; CREATE OR REPLACE TABLE t AS {}; COMMIT", 3, "40001", 3),
+        ("CREATE OR REPLACE TABLE t AS {}", 1, None, 2),
+        ("CREATE OR REPLACE TABLE t WITH (copies = 1) AS {}", 3, None, 1),
+    ],
+)
+def test_copies_that_are_raised_during_a_replacement_stay(
+    cluster, connection, script, meanwhile, refusal, after
+):
+    """A statement that is alone in its transaction is run again by the server."""
+    connection.execute("CREATE TABLE t (n int)")
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        slow = pool.submit(run, cluster, script.format(SLOW_NOTHING))
+        wait_until(lambda: run(cluster, RUNNING.format("CREATE OR")), "the first replacement")
+        connection.execute(f"CREATE OR REPLACE TABLE t (n int) WITH (copies = {meanwhile})")
+        assert getattr(slow.exception(), "sqlstate", None) == refusal
+    assert connection.execute("SELECT copies FROM system.tables").fetchall() == [(after,)]
+
+
+def test_a_transaction_that_has_lowered_the_copies_may_replace_the_table_again(connection):
+    connection.execute("CREATE TABLE t (n int) WITH (copies = 3)")
+    with connection.transaction():
+        connection.execute("CREATE OR REPLACE TABLE t (n int) WITH (copies = 2)")
+        connection.execute("CREATE OR REPLACE TABLE t (n int)")
+    assert connection.execute("SELECT copies FROM system.tables").fetchall() == [(2,)]
 
 
 @pytest.mark.parametrize(

@@ -102,6 +102,11 @@ pub(crate) enum Edit {
         meaning: Meaning,
         revision: Option<u64>,
     },
+    /// The table of this name, which the next edit replaces, has no more than `copies`.
+    MostCopies {
+        name: String,
+        copies: usize,
+    },
     /// Anything else that the edits around it rest on.
     Require(Premise),
     /// No key was in the table twice, with the rows that it had at `revision`.
@@ -138,7 +143,11 @@ impl Edit {
     pub fn is_premise(&self) -> bool {
         matches!(
             self,
-            Self::Read { .. } | Self::Expect { .. } | Self::Require(_) | Self::KeysChecked { .. }
+            Self::Read { .. }
+                | Self::Expect { .. }
+                | Self::MostCopies { .. }
+                | Self::Require(_)
+                | Self::KeysChecked { .. }
         )
     }
 
@@ -245,6 +254,7 @@ impl Contents {
             Edit::Require(premise) => premise(self)?,
             Edit::DropView { .. }
             | Edit::Expect { .. }
+            | Edit::MostCopies { .. }
             | Edit::Read { .. }
             | Edit::KeysChecked { .. } => {}
         }

@@ -22,7 +22,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::changes::{Change, Relisting};
-pub(crate) use self::changes::{has_rows_since, mark_dropped, revise_in, save_written};
+pub(crate) use self::changes::{
+    has_more_copies, has_rows_since, mark_dropped, revise_in, save_written,
+};
 pub(crate) use self::disks::check as check_disks;
 pub use self::disks::{Checked, disks_changed};
 pub use self::epochs::SignOfLife;

@@ -7,9 +7,10 @@
 //! - Each name that it changes still stands for what the transaction saw.
 //! - A table that it drops or replaces has gained no rows since then, or since a write of the
 //!   transaction read it. Otherwise confirmed rows would go that it never saw.
+//! - A table that it replaces without naming `copies` has no more of them than the new one.
 //! - A table with keys has gained no rows since they were checked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -18,7 +19,9 @@ use pivotwell_protocol::{Error, Result, Term, WriteId, WrittenFile};
 use crate::contents::{
     Contents, Edit, Meaning, Written, conflict, conflict_for, is_conflict, keys_conflict,
 };
-use crate::manifests::{Checked, check_disks, has_rows_since, revise_in, save_written};
+use crate::manifests::{
+    Checked, check_disks, has_more_copies, has_rows_since, revise_in, save_written,
+};
 use crate::{Catalog, Table, Transaction};
 
 pub(crate) struct Uncommitted {
@@ -128,6 +131,21 @@ impl Uncommitted {
             if has_rows_since(db, table, revision)? {
                 return Err(keys_conflict());
             }
+        }
+        Ok(())
+    }
+
+    /// Fails if a table has been given more copies since a replacement of it was planned.
+    fn check_copies(&self, db: &Transaction) -> Result<()> {
+        let mut redefined = BTreeSet::new();
+        for edit in &self.edits {
+            if let Edit::MostCopies { name, copies } = edit
+                && !redefined.contains(name.as_str())
+                && has_more_copies(db, name, *copies)?
+            {
+                return Err(conflict(name));
+            }
+            redefined.extend(edit.redefined_table());
         }
         Ok(())
     }
@@ -322,6 +340,7 @@ impl Catalog {
         let before = Contents::new(tables, views, shared.users.within(db)?);
         let after = uncommitted.replay(before.clone())?;
         uncommitted.check_rows(db, &after)?;
+        uncommitted.check_copies(db)?;
         check_disks(db, &commit.writes, commit.files.values().flatten())?;
         crate::tables::save(db, &before.tables, &after.tables)?;
         crate::views::save(db, &before.views, &after.views)?;

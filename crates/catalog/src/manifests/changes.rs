@@ -16,6 +16,8 @@ pub enum Change {
         definition: TableDefinition,
         layout: Layout,
         replace: bool,
+        /// The statement names no `copies`, so it may replace no table that has more than the layout.
+        keeps_copies: bool,
     },
     Append(Arc<Table>),
     /// The files have the rows of `merged`, in the order of the manifest, and take their place.
@@ -55,7 +57,10 @@ impl Catalog {
         let mut edits =
             Vec::from_iter(read.into_iter().map(|table| Edit::Read { table, revision }));
         let table = match change {
-            Change::Create { definition, layout, replace } => {
+            Change::Create { definition, layout, replace, keeps_copies } => {
+                let (name, copies) = (definition.name.clone(), layout.copies);
+                edits
+                    .extend((replace && keeps_copies).then_some(Edit::MostCopies { name, copies }));
                 let table = self.new_table(definition, Statistics::default())?;
                 edits.push(Edit::CreateTable {
                     table: table.clone(),
@@ -129,6 +134,13 @@ pub(crate) fn revise_in(db: &Transaction, epoch: EpochId) -> Result<u64> {
 pub(crate) fn has_rows_since(db: &Transaction, table: i64, revision: u64) -> Result<bool> {
     let sql = "SELECT id FROM stored_tables WHERE id = $1 AND appended > $2";
     Ok(db.value::<i64>(sql, &values![table, revision])?.is_some())
+}
+
+/// Whether the table of this name is stored with more than `copies`.
+pub(crate) fn has_more_copies(db: &Transaction, name: &str, copies: usize) -> Result<bool> {
+    let sql = "SELECT id FROM stored_tables
+               WHERE id IN (SELECT id FROM tables WHERE name = $1) AND copies > $2";
+    Ok(db.value::<i64>(sql, &values![name, copies])?.is_some())
 }
 
 /// `files` are those of `written`, with the holders that they have now.

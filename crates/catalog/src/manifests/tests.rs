@@ -55,7 +55,12 @@ fn with_table(location: &str) -> (Catalog, Arc<crate::Table>) {
     let schema = Arc::new(Schema::new(vec![Field::new("x", DataType::Int32, true)]));
     let definition = TableDefinition::stored("t".into(), schema);
     let layout = Layout { copies: 1, rules: vec![ColumnRule::default()], ..Layout::default() };
-    commit(&catalog, Change::Create { definition, layout, replace: false }, &[1, 2]).unwrap();
+    commit(
+        &catalog,
+        Change::Create { definition, layout, replace: false, keeps_copies: false },
+        &[1, 2],
+    )
+    .unwrap();
     let table = catalog.existing_table("t").unwrap();
     (catalog, table)
 }

@@ -95,11 +95,19 @@ pub enum Report {
 
 #[derive(Serialize, Deserialize)]
 pub struct SentWrite {
-    /// The table to make, and whether it may replace another. Otherwise the rows are appended.
-    pub creates: Option<(TableDefinition, bool)>,
+    /// The table to make. Otherwise the rows are appended.
+    pub creates: Option<NewTable>,
     pub layout: Layout,
     pub rows: Option<SentQuery>,
     pub if_not_exists: bool,
+}
+
+/// See [`Change::Create`](pivotwell_catalog::Change::Create).
+#[derive(Serialize, Deserialize)]
+pub struct NewTable {
+    pub definition: TableDefinition,
+    pub replace: bool,
+    pub keeps_copies: bool,
 }
 
 /// As a schema of one field.

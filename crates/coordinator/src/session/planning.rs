@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Parameter;
 use super::answer::Source;
 use super::history::{Record, abandoned};
-use super::jobs::{Inputs, Job, Report, SentWrite, Task};
+use super::jobs::{Inputs, Job, NewTable, Report, SentWrite, Task};
 use super::pg_catalog::Assignment;
 use super::statement::Place;
 use super::transaction::Snapshot;
@@ -153,8 +153,8 @@ impl Planning {
         let restore = |write: SentWrite, tables: &TableServer| {
             let SentWrite { creates, layout, rows, if_not_exists } = write;
             let change = match creates {
-                Some((definition, replace)) => {
-                    Change::Create { definition, layout: layout.clone(), replace }
+                Some(NewTable { definition, replace, keeps_copies }) => {
+                    Change::Create { definition, layout: layout.clone(), replace, keeps_copies }
                 }
                 None => Change::Append(tables.written()?),
             };

@@ -27,7 +27,7 @@ pub struct Creation {
     pub if_not_exists: bool,
     pub replace: bool,
     /// If the statement says.
-    copies: Option<usize>,
+    pub copies: Option<usize>,
     /// Those that the statement lists, if it does.
     columns: Vec<(String, ColumnRule)>,
     keys: Vec<Vec<usize>>,

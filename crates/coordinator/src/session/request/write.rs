@@ -16,7 +16,7 @@ use pivotwell_sql::tables::{Creation, Insertion, Source};
 
 use super::{Planned, Request};
 use crate::session::copy_files::Load;
-use crate::session::jobs::SentWrite;
+use crate::session::jobs::{NewTable, SentWrite};
 use crate::session::parameters::{self, Parameter};
 use crate::session::statement::{Command, as_statement};
 
@@ -109,7 +109,9 @@ impl Request {
                 Some(self.assigned(&insertion, rows).await?)
             }
         };
-        let (creates, rows) = (Some((definition, replace)), rows.map(Into::into));
+        let creates =
+            Some(NewTable { definition, replace, keeps_copies: creation.copies.is_none() });
+        let rows = rows.map(Into::into);
         Ok(Some(SentWrite { creates, layout, rows, if_not_exists }))
     }
 
