@@ -41,5 +41,20 @@ journal was. The simulator's first seed hung.
 
 **Cost.** About 20 bytes a save, and one more save before a new owner's first page. Nothing for a query that cannot be taken over.
 
-**What is left.** A client of your own that sends no checkpoint is protected by rules 2 to 4 and by p30's fence, which stays for that reason. It can
+**What was left.** A client of your own that sends no checkpoint is protected by rules 2 to 4 and by p30's fence, which stays for that reason. It can
 still be misled by a rollback that does not show, together with a second takeover. No server can tell from a count.
+
+**Second try.** What was left shows on the real programs. A client reads half of the rows by count, the catalog fails over to a standby from before its first page,
+and a request that the client had given up makes as many pages anew. The client was let go on in those.
+
+| Option | |
+|---|---|
+| Refuse every count after a takeover | Safe, but breaks every client that follows the docs of `40717ff6`. |
+| Confirm each takeover on the catalog's quorum | A lost takeover would make the whole catalog stale, and the stale request would still pass. |
+| Refuse only a journal with two authors | The lost term is not in the journal. |
+| **Take a count only where no save can have been lost** | Built. |
+
+A coordinator notes which queries are running whenever it has proven the catalog. That is after its start, a new run of the database, or 4 s without contact.
+For those queries it refuses a count with 40001, at a takeover and in its own term. No clock is compared. The cost is that such a client no longer outlives a
+synchronous failover, which the first paragraph shows cannot be told from a lossy one. So p30's test of that now sends its checkpoint. A restore in place under
+running coordinators remains, as a limit in `docs/catalog.md`. The simulator does not model this rule: `tests/bugs/test_lost_journal.py` has it.

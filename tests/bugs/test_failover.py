@@ -54,21 +54,24 @@ def started(folder, **settings):
 
 
 class Reader:
-    """Goes on from its next row at whichever coordinator it is told to, as the shell does."""
+    """Goes on from its next row, with a checkpoint unless that begins as `None`."""
 
-    def __init__(self, cluster: Cluster):
-        self._first, self.numbers = flight.bare(cluster), []
+    def __init__(self, cluster: Cluster, checkpoint: int | None = None):
+        self._first, self.numbers, self.checkpoint = flight.bare(cluster), [], checkpoint
         self._first.get_flight_info(flight.query(LONG))
-        ((self.query_id,),) = run(cluster, "SELECT min(query_id) FROM system.queries")
+        own = "SELECT min(query_id) FROM system.queries WHERE finished_at IS NULL"
+        ((self.query_id,),) = run(cluster, own)
 
     def read(self, at: Node, until: int = ROWS + 1) -> None:
         self._client = pyarrow.flight.connect(f"grpc://{at.doors['flight']}")
-        ticket = flight.ticket(self.query_id, len(self.numbers))
+        ticket = flight.ticket(self.query_id, len(self.numbers), self.checkpoint)
         descriptor = pyarrow.flight.FlightDescriptor.for_command(ticket)
-        self._writer, self._chunks = self._client.do_exchange(descriptor)
-        for chunk in self._chunks:
+        self._call = writer, chunks = self._client.do_exchange(descriptor)
+        for chunk in chunks:
             self.numbers += chunk.data[0].to_pylist()
-            self._writer.write_metadata(str(len(self.numbers)).encode())
+            if self.checkpoint is not None:
+                self.checkpoint = int(chunk.app_metadata.to_pybytes().split(b"/")[1])
+            writer.write_metadata(str(len(self.numbers)).encode())
             if len(self.numbers) >= until:
                 return
 
@@ -114,7 +117,7 @@ def test_p30_the_id_of_a_query_that_a_failover_has_lost_is_not_given_out_again(t
 
 def test_p30_a_query_outlives_its_coordinator_and_a_synchronous_failover(tmp_path):
     with started(tmp_path, **SYNCHRONOUS) as (cluster, postgres):
-        (owner, other), reader = cluster.coordinators, Reader(cluster)
+        (owner, other), reader = cluster.coordinators, Reader(cluster, checkpoint=0)
         reader.read(owner, until=1000)
         owner.kill()
         postgres.fail_over()

@@ -7,14 +7,12 @@ import time
 
 import psycopg
 import pyarrow
-import pyarrow.flight
 import pytest
 
-from harness import flight
 from harness.cluster import Cluster, Node, wait_until
 from harness.postgres import Postgres
 from harness.shell import Shell
-from tests.bugs.test_failover import LONG, ROWS, await_service
+from tests.bugs.test_failover import LONG, ROWS, Reader, await_service
 from tests.bugs.test_storage import run
 
 LOST = "40001.*lost a part of the query's journal"
@@ -28,28 +26,6 @@ def started(folder):
         options = {"workers": 4, "slots": 2, "memory": "512MiB", "coordinators": 2}
         with Cluster(folder, catalog="sqlite", flags=["--catalog", postgres.url], **options) as it:
             yield it, postgres
-
-
-class Reader:
-    """Goes on from its next row, with a checkpoint unless that begins as `None`."""
-
-    def __init__(self, cluster: Cluster, checkpoint: int | None):
-        self._first, self.numbers, self.checkpoint = flight.bare(cluster), [], checkpoint
-        self._first.get_flight_info(flight.query(LONG))
-        ((self.query_id,),) = run(cluster, "SELECT min(query_id) FROM system.queries")
-
-    def read(self, at: Node, until: int = ROWS + 1) -> None:
-        self._client = pyarrow.flight.connect(f"grpc://{at.doors['flight']}")
-        ticket = flight.ticket(self.query_id, len(self.numbers), self.checkpoint)
-        descriptor = pyarrow.flight.FlightDescriptor.for_command(ticket)
-        self._call = writer, chunks = self._client.do_exchange(descriptor)
-        for chunk in chunks:
-            self.numbers += chunk.data[0].to_pylist()
-            if self.checkpoint is not None:
-                self.checkpoint = int(chunk.app_metadata.to_pybytes().split(b"/")[1])
-            writer.write_metadata(str(len(self.numbers)).encode())
-            if len(self.numbers) >= until:
-                return
 
 
 def in_database(postgres: Postgres, sql: str, *values) -> list[tuple]:
@@ -119,10 +95,48 @@ def test_p55_the_shell_fails_and_prints_no_row_twice(tmp_path):
         assert len(set(printed)) == len(printed)
 
 
-@pytest.mark.parametrize("checkpoint", [None, 0])
-def test_p55_a_client_goes_on_if_the_journal_has_all_that_it_was_given(tmp_path, checkpoint):
+def test_p55_a_count_does_not_go_on_with_pages_that_were_made_for_a_stale_request(tmp_path):
+    """The journal has as many rows as the client, and they are others."""
     with started(tmp_path) as (cluster, postgres):
-        (owner, other), reader = cluster.coordinators, Reader(cluster, checkpoint)
+        (owner, other), reader = cluster.coordinators, Reader(cluster, None)
+        stale = copy.copy(reader)
+        stale.numbers = []
+        postgres.lag()
+        reader.read(owner, until=ROWS // 2)
+        owner.kill()
+        postgres.fail_over()
+        await_service(cluster, other)
+        stale.read(other, until=len(reader.numbers) - 10_000)
+        with pytest.raises(pyarrow.ArrowException, match=LOST):
+            reader.read(other)
+
+
+def test_p55_a_count_is_refused_after_a_failover_even_if_the_journal_looks_whole(tmp_path):
+    with started(tmp_path) as (cluster, postgres):
+        (owner, other), reader = cluster.coordinators, Reader(cluster, None)
+        reader.read(owner, until=1000)
+        owner.kill()
+        postgres.fail_over()
+        await_service(cluster, other)
+        with pytest.raises(pyarrow.ArrowException, match=LOST):
+            reader.read(other)
+
+
+def test_p55_a_count_is_enough_for_a_query_that_began_after_the_failover(tmp_path):
+    with started(tmp_path) as (cluster, postgres):
+        postgres.fail_over()
+        for node in cluster.coordinators:
+            await_service(cluster, node)
+        (owner, other), reader = cluster.coordinators, Reader(cluster, None)
+        reader.read(owner, until=1000)
+        owner.kill()
+        reader.read(other)
+        assert sorted(reader.numbers) == list(range(1, ROWS + 1))
+
+
+def test_p55_a_client_goes_on_if_the_journal_has_all_that_it_was_given(tmp_path):
+    with started(tmp_path) as (cluster, postgres):
+        (owner, other), reader = cluster.coordinators, Reader(cluster, 0)
         reader.read(owner, until=1000)
         postgres.lag()
         owner.kill()

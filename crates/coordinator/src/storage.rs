@@ -33,8 +33,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pivotwell_catalog::{Catalog, ReplicaRecord, SignOfLife, unproven};
-use pivotwell_protocol::{EpochId, Result};
+use pivotwell_catalog::{Catalog, Period, ReplicaRecord, SignOfLife, unproven};
+use pivotwell_protocol::{EpochId, QueryId, Result};
 use pivotwell_replication::{Activity, MOST_REPLICAS, Transfer};
 use pivotwell_transport::flight::Client;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -75,6 +75,8 @@ struct Shared {
     attempts: AtomicU64,
     findings: watch::Sender<(u64, Result<Finding>)>,
     proof_wanted: Notify,
+    /// The last period that was proven, and the queries that were running by then.
+    earlier_queries: Mutex<Option<(Period, BTreeSet<QueryId>)>>,
     /// The last that was made for a commit. Held while another is.
     last_record: Mutex<Option<Arc<ReplicaRecord>>>,
     /// Bounds the snapshots in memory after an upgrade, whose first set has every disk.
@@ -117,6 +119,7 @@ impl Storage {
             attempts: AtomicU64::default(),
             findings: watch::Sender::new((0, Err(unproven()))),
             proof_wanted: Notify::new(),
+            earlier_queries: Mutex::default(),
             last_record: Mutex::default(),
             senders: Semaphore::new(2 * MOST_REPLICAS),
             confirmed: Mutex::default(),

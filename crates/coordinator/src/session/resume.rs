@@ -131,6 +131,9 @@ async fn take_over(
     let costs = known.max_by_key(|costs| costs.cpu).unwrap_or_default();
     let replayed = match is_given_twice {
         true => Err(Error::journal_lost()),
+        false if client.is_some_and(|it| !engine.storage.can_verify(query, it)) => {
+            Err(unverified())
+        }
         false => engine.driver.replay(record.owned.clone(), user, &journal, client, costs),
     };
     match replayed {
@@ -158,6 +161,18 @@ fn ending(ended: &QueryRecord, from: Rows) -> Result<()> {
             Err(Error::new(state, ended.error.clone().unwrap_or_default()))
         }
     }
+}
+
+fn unverified() -> Error {
+    let message = "the catalog may have lost a part of the query's journal";
+    Error::new(SqlState::SERIALIZATION_FAILURE, message)
+        .with_detail(
+            "Since the query began, this coordinator has started or has been out of touch with the \
+             catalog's database. A count of rows then cannot show which rows the client has.",
+        )
+        .with_hint(
+            "Run the query again. A client that sends its checkpoint can go on in this case.",
+        )
 }
 
 pub fn orphaned() -> Error {

@@ -12,7 +12,8 @@ use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use pivotwell_catalog::{Period, unproven};
 use pivotwell_protocol::{
-    CommitId, DiskId, Error, FileReply, FileRequest, ReplicaStatus, Result, SqlState,
+    Bookmark, CommitId, DiskId, Error, FileReply, FileRequest, QueryId, ReplicaStatus, Result,
+    SqlState,
 };
 use pivotwell_replication::{Evidence, Report, Verdict, judge};
 
@@ -133,6 +134,19 @@ impl Storage {
         let now = self.await_proof().await?;
         let is_as_read = now.period == read_in && self.0.catalog.recoveries() == proof.recoveries;
         is_as_read.then_some(()).ok_or_else(unproven)
+    }
+
+    /// Whether the query's journal can tell which rows the client has. Ask after reading the catalog.
+    ///
+    /// Without a checkpoint it can only if it has lost no save. The proof does not cover journals, so
+    /// this coordinator must have been in touch with one run of the database since the query began.
+    pub fn can_verify(&self, query: QueryId, client: Bookmark) -> bool {
+        let is_watched = |(period, earlier): &(Period, BTreeSet<QueryId>)| {
+            *period == self.0.catalog.period() && !earlier.contains(&query)
+        };
+        client.checkpoint.is_some()
+            || client.rows.0 == 0
+            || self.0.earlier_queries.lock().as_ref().is_some_and(is_watched)
     }
 
     pub(super) fn worker_ahead(&self) -> Option<String> {
@@ -262,6 +276,8 @@ impl Storage {
         // If another coordinator has accepted or recovered the catalog, that has closed this one's epoch.
         self.report()?;
         catalog.settle(period)?;
+        let running = catalog.roll()?.queries.into_iter().map(|it| it.term.query);
+        *self.0.earlier_queries.lock() = Some((period, running.collect()));
         if !catalog.note_proof(period) {
             return Ok(false);
         }

@@ -151,7 +151,10 @@ impl Service {
         let results = &self.server.results;
         let mut here = results.find(&self.flight_session.identity, position.result);
         if let Some(receipts) = here.as_ref().and_then(|delivery| delivery.receipts.as_ref())
-            && (receipts.is_foreign(position.bookmark()) || receipts.are_outdated().await?)
+            && let (ResultId::Query(query), true) = (position.result, receipts.is_recoverable())
+            && (receipts.is_foreign(position.bookmark())
+                || receipts.are_outdated().await?
+                || !self.server.engine.storage.can_verify(query, position.bookmark()))
         {
             here = None;
         }
