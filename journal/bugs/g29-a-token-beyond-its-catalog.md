@@ -10,3 +10,5 @@ catalog, or to the addresses in `PIVOTWELL_ICEBERG_CATALOG`.
 **Tests.** `tests/bugs/test_iceberg_login.py`.
 
 **Cost.** A cluster that allows several addresses must set that variable. To default to the first would have kept more of them running, and shown some tokens to the wrong server.
+
+**Second try.** By reading only: the first request, each later one and each redirect are judged by their final URL. No way out was found.

@@ -40,3 +40,7 @@ with scratch disks needed `ACCEPT CATALOG`. It is now compared once a second.
 **Fourth try.** [The quorum](../catalog-quorum.md) replaced the rules above about halves of the disks. An emptied replica now counts as one that may have known better, and so does
 one whose folder was copied back while another is silent. With stored tables, a catalog whose replicas are emptied is refused even if every node is. What is left is
 a cluster without stored tables, and is among the limits in `docs/catalog.md`.
+
+**Second try.** Three disks were emptied in turn, as was a lone worker's, and then the catalog was lost: `RECOVER` gave everything back. Two refusals remain, and neither answers wrongly.
+A cluster without stored tables needs `ACCEPT CATALOG` if its workers are emptied while its coordinator's machine restarts, as at `40717ff6`. And workers that are
+drained one by one leave the last as the only replica. If its disk and the catalog are then lost, `RECOVER` fails with 55000, where `40717ff6` succeeded.

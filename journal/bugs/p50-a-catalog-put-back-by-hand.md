@@ -13,3 +13,5 @@ missed a failover that does not show, after which the coordinators go on running
 **Cost.** An id has 14 digits after the first restart, the first 1,000 queries, or the start of a second coordinator. Each block takes two more reads.
 
 **Test.** `test_p50_…` in `tests/bugs/test_remainders.py`.
+
+**Second try.** One file was put back four times in a row, within three seconds. The ids rose each time, and stay far below 2^53, which the console needs.

@@ -13,3 +13,5 @@ another thread here sees that. Then the answer arrives, N seems to come again, a
 **Fix.** That check is gone. Under the second rule of [the quorum](../catalog-quorum.md), a transaction looks only for what its process had seen before it began.
 
 **Test.** `test_p53_…` in `tests/bugs/test_remainders.py`, which is long.
+
+**Second try.** Not tried apart from the runs under load in [s44](s44-a-commit-confirmed-in-one-zone.md), whose clients got no error but broken connections.

@@ -12,3 +12,5 @@ confirmed while the first workers were still joining, and so was on no disk. The
 
 **Tests.** `test_a_change_waits_for_the_first_worker_once_it_has_joined` in `tests/test_catalog_quorum.py`, which gave the same error before. The first case of
 `test_p48_a_restored_catalog_waits_for_the_workers` is no longer excused.
+
+**Second try.** `RECOVER` was run as soon as the workers had joined, on one, two, three, four and seven workers. It was refused only where a replica that it needed was lost.

@@ -14,3 +14,10 @@ cluster of two zones whenever one is out. But the bug needed no zones: with all 
 **Fix.** The first rule of [the quorum](../catalog-quorum.md), which also has the cost.
 
 **Tests.** `test_s44_…` in `tests/bugs/test_remainders.py`, and `tests/test_catalog_quorum.py`.
+
+**Second try.** Four clients inserted and made views through two coordinators, while nodes were killed, emptied, drained and paused: nine faults each on three,
+four and seven workers. Then the catalog, the coordinators' folders and one worker were lost. `RECOVER` from the first backup gave back all 1,704 confirmed changes, each once.
+The procedures for one and two workers, a lost zone and a lock-out worked as written.
+
+Two things broke. A disk vouched for whichever name its worker had, so with shuffled names `RECOVER` succeeded without a confirmed change. And `pivotwell cluster`
+with half of its earlier `--workers` refused every change. [Both are fixed](../catalog-quorum.md). Tests of these that were written apart from the fixes pass.

@@ -12,3 +12,6 @@ synchronous standby and fails over to another. That case has not been run.
 The case of a synchronous standby was then run too, and showed the bug.
 
 **Tests.** `test_s45_…` in `tests/bugs/test_remainders.py`, and `tests/test_catalog_quorum.py`.
+
+**Second try.** The rule was read, and no gap was found in it. The proof does not cover the journals
+of queries, which [p55](p55-a-takeover-from-half-a-journal.md) now allows for. Failovers were run only in p55's and p30's tests.

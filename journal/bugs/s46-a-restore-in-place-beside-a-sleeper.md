@@ -12,3 +12,5 @@ counters have caught up.
 **Fix.** The second rule of [the quorum](../catalog-quorum.md): a random id for each commit. A sleeper that never saw the lost commit is held by the third, since its lease has lapsed.
 
 **Tests.** `test_s46_…` in `tests/bugs/test_remainders.py`, and `tests/test_catalog_quorum.py`, where the old program let the sleeper insert into a table that was gone.
+
+**Second try.** By reading only: the log of commits and the end of a period leave no gap but the one that `docs/catalog.md` lists, a restore under coordinators that run.

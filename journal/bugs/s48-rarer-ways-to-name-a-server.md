@@ -14,3 +14,6 @@ and `u:secret@db:5432`. The server gets nothing.
 **Cost.** A folder with such a name must be made before a coordinator is given a new catalog in it.
 
 **Test.** `test_s48_…` in `tests/bugs/test_remainders.py`.
+
+**Second try.** Seven more forms, among them JDBC's and one with a leading space, were given to `backup` and `restore`. Six made no file and showed no password.
+`ada/secret@host` has neither mark, and is taken for the path that it also is. A `--dir` with `=` in its name still works.

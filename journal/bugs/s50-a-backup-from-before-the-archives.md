@@ -12,3 +12,5 @@ as a key it signs any name that a stranger logs in with. Without users a backup 
 **Tests.** `test_s50_…` in `tests/bugs/test_upgrade.py`, and `tests/upgrades/`.
 
 **Cost.** None. A cluster that `40717ff6` has already upgraded keeps its random key, so its backups from before that still lack it.
+
+**Second try.** By reading only. The key is a signature of the users' secret, and nothing that a client sees is derived from that secret in the same way.
