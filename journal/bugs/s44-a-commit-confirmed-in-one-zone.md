@@ -21,3 +21,6 @@ The procedures for one and two workers, a lost zone and a lock-out worked as wri
 
 Two things broke. A disk vouched for whichever name its worker had, so with shuffled names `RECOVER` succeeded without a confirmed change. And `pivotwell cluster`
 with half of its earlier `--workers` refused every change. [Both are fixed](../catalog-quorum.md). Tests of these that were written apart from the fixes pass.
+
+The simulation's assumption about `ACCEPT CATALOG` is a real limit. One worker of three went on and confirmed a change. With an earlier backup and only the other two,
+`RECOVER` succeeded and gave the old view. No node that was running knew better. When the third joined, statements were refused, and `RECOVER` brought the change back.
