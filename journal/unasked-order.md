@@ -29,6 +29,11 @@ are made. PostgreSQL was no referee for groups at first: it sorts them, and its 
 is sorted, so it begins only when the recursion has ended. A select list that has a subquery is computed for all rows, and not only for those
 that its `LIMIT` keeps. None of this was timed.
 
+**The key counts against the size of a row.** `array_agg(v)` over two million integers failed with 53200 on 256 MiB, because each value had the
+series' `bigint` beside it. Emitting the partial lists in portions did not help: the final list is as large. A series of integers is now its own key.
+A list of other values still needs up to three times its former room, so `string_agg(v::text, ',')` over a million rows fails there, where it answered.
+That is [a23](bugs/a23-a-giant-total-beside-small-groups.md)'s limit, met sooner.
+
 **Left.** The slices of a long series reach the client in any order, and so they do a `LIMIT` above a condition if there are more than a million rows.
 A sort would hold back the first row of an endless series. The right fix is to release those slices in order, as those of a sort are.
 Rows of one round have no order on workers.

@@ -310,6 +310,17 @@ fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<
             let (input, keys) = with_keys(take(alias.input), search)?;
             aliased(input, keys, alias.alias)
         }
+        // A series of `integer`s is counted in `bigint`s that all fit. The narrow column is its own
+        // key, so that `array_agg` of it needs no key beside each value.
+        LogicalPlan::Projection(ref select)
+            if (numbers_rows || is_for_call)
+                && let LogicalPlan::TableScan(scan) = select.input.as_ref()
+                && let Some(series) = series_of(scan)
+                && let [narrowed] = &select.expr[..]
+                && matches!(narrowed.clone().unalias(), Expr::TryCast(_)) =>
+        {
+            Ok(by_last_column(plan, series.ascends))
+        }
         LogicalPlan::Projection(mut select) => {
             let (input, keys) = with_keys(take(select.input), search)?;
             let mut values: Vec<_> = select.expr.iter().cloned().map(Expr::unalias).collect();

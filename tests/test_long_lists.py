@@ -1,0 +1,33 @@
+"""Lists of a long series keep their order on a small worker."""
+
+import pytest
+
+from harness.cluster import Cluster
+from tests.bugs import known_issue
+
+
+@pytest.fixture(scope="module")
+def db(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("lists")
+    with Cluster(folder, workers=1, slots=1, memory="256MiB") as cluster, cluster.connect() as db:
+        yield db
+
+
+@pytest.mark.parametrize(
+    ("series", "items"),
+    [("1, 2000000", (1, 1500000, 2000000)), ("2000000, 1, -1", (2000000, 500001, 1))],
+)
+def test_a_series_of_integers_is_its_own_key(db, series, items):
+    listed = f"SELECT array_agg(v) AS l FROM generate_series({series}) g(v)"
+    assert db.execute(f"SELECT l[1], l[1500000], l[2000000] FROM ({listed}) t").fetchall() == [
+        items
+    ]
+
+
+@known_issue(
+    "string_agg over a long series fails with 53200 though its result would fit a row",
+    fails_with="53200: a row of .* is too large",
+)
+def test_a_text_that_fits_a_row_is_made_from_a_series(db):
+    sql = "SELECT length(string_agg(v::text, ',')) FROM generate_series(1, 1000000) g(v)"
+    assert db.execute(sql).fetchall() == [(6_888_895,)]
