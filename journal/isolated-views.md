@@ -36,5 +36,17 @@ in 900 queries, of which 468 failed in both databases. With no failing row, the 
 skips any of it. The commonest such view is `WHERE department = (SELECT …)`, and `IN` avoids that. A view with any expression that can fail is
 optimized twice. Neither was timed.
 
-**Left.** Whether the view fails at all is one fact that the reader learns, and its select list can tell which volatile item fails. An overflow of
-an exact sum is not counted as an error of the view.
+**Left.** Whether the view fails at all is one fact that the reader learns, and its select list can tell which volatile item fails.
+A sum of `integer`s is taken never to overflow, which needs four billion rows in one group.
+
+**Measured in the [second try](bugs/x24-some-expressions-of-a-view-meet-hidden-rows.md).** A lookup by id in a view of 3 million rows, in milliseconds of the nodes' processor
+time. Each is the mean of three runs on a busy machine, with optimised builds.
+
+| The view's condition | Before | Now |
+|---|---|---|
+| `dept IN (SELECT …)` | 13 | 16 |
+| `dept = (SELECT max(…) …)` | 13 | 10 |
+| `extract(year FROM day) >= 2020` | 13 | 3 |
+| `dept = (SELECT …)` | 20 | 293 |
+| `created::date >= '2020-01-01'` | 10 | 380 |
+| `created + interval '1 day' > '2020-01-01'` | 10 | 386 |

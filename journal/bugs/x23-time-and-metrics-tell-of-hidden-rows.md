@@ -14,3 +14,6 @@ which query that is from the first byte of its program.
 
 **The time stays,** as a limit in [the docs](../../docs/logins.md#limits). Each such query would have to take as long as it could for any
 contents of the hidden tables, whose size has no bound. Memory, running tasks and busy seconds tell no more than the time does.
+
+**Second try,** by a tester. It held. The reader of a hiding view got no row of `system.query_steps`, `query_stages` or `query_workers`, where an administrator got some. Its `EXPLAIN ANALYZE` had no profile, and
+`system.queries` and the console's API had no cost. On the coordinator, only the counts of queries and of streamed rows, and times, moved in `/metrics`. Workers' metrics were not tried again.

@@ -17,3 +17,8 @@ Eight copies for keys made some views hundreds of times slower, and were taken o
 **Fix.** Such a view is [computed apart](../isolated-views.md), so it fails for every query or for none.
 
 **Still open.** The error itself is needless. PostgreSQL raises it too, where its plan meets that row.
+
+**Second try,** by a tester. 65 views with one hidden row of extreme values, each asked for ids on either side of that row. Eight still allowed the search:
+a `sum` of a wide `numeric` or of intervals that overflows, the same or a sum of floats as a window, and a constant that is invalid for every row, as in `substr(note, 1, -1)`.
+These now isolate the view. To count every call with an option as fallible would have isolated each view with `substr` or `date_trunc` in a condition, so the constants are tried on one value instead.
+The cost is that a view with `HAVING` or a join above a sum of a plain `numeric` is now computed whole. `tests/test_overflowing_views.py` has both sides. Bad values in files were not tried, and remain a stated limit.

@@ -6,9 +6,10 @@
 use datafusion::arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::expr::{ScalarFunction, WindowFunction};
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameUnits, WindowFunctionDefinition,
+    BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ScalarFunctionArgs, WindowFrameUnits,
+    WindowFunctionDefinition,
 };
 use pivotwell_visit::TreeNode;
 
@@ -175,11 +176,61 @@ fn rarely_raises(node: &Expr, input: &DFSchema) -> Result<bool> {
         _ if checked_operation(node).is_some() => true,
         Expr::Like(like) => !is_literal(&like.pattern),
         Expr::AggregateFunction(call) => {
-            let only_picks = ["min", "max", MIN_FLOAT.name(), MAX_FLOAT.name()];
-            !only_picks.contains(&call.func.name()) && node.get_type(input)?.is_floating()
+            total_can_overflow(call.func.name(), &call.params.args, &node.get_type(input)?, input)?
+        }
+        Expr::WindowFunction(call)
+            if let WindowFunctionDefinition::AggregateUDF(aggregate) = &call.fun =>
+        {
+            total_can_overflow(aggregate.name(), &call.params.args, &node.get_type(input)?, input)?
+        }
+        Expr::ScalarFunction(call)
+            if TOTAL_GIVEN_OPTIONS.iter().any(|(name, _)| *name == call.name()) =>
+        {
+            !accepts_options(call, input)?
         }
         _ => false,
     })
+}
+
+/// The sum of a `numeric` of up to so many digits needs more than 10^15 rows to overflow.
+const SUMMABLE_DIGITS: u8 = DECIMAL128_MAX_PRECISION - 15;
+
+/// Whether an aggregate can find a value that its `result` type does not hold.
+fn total_can_overflow(
+    name: &str,
+    args: &[Expr],
+    result: &DataType,
+    input: &DFSchema,
+) -> Result<bool> {
+    let only_picks = ["min", "max", MIN_FLOAT.name(), MAX_FLOAT.name()];
+    if only_picks.contains(&name) || result.is_integer() {
+        return Ok(false);
+    }
+    let Some(value) = args.first().filter(|_| is_exact_aggregate(name) && !result.is_floating())
+    else {
+        return Ok(result.is_floating());
+    };
+    Ok(digits(&value.get_type(input)?)
+        .is_none_or(|it| it.whole + it.decimals > i16::from(SUMMABLE_DIGITS)))
+}
+
+/// Tries the call's constants on one value. A bad option fails for every row that meets the call, and so
+/// tells whether any row does.
+fn accepts_options(call: &ScalarFunction, input: &DFSchema) -> Result<bool> {
+    let sample = |arg: &Expr| match arg.as_literal() {
+        Some(option) => Ok(option.clone()),
+        None => ScalarValue::new_default(&arg.get_type(input)?),
+    };
+    let args = call.args.iter().map(|arg| sample(arg).map(ColumnarValue::Scalar));
+    let arg_fields = call.args.iter().map(|arg| Ok(arg.to_field(input)?.1));
+    let outcome = call.func.invoke_with_args(ScalarFunctionArgs {
+        args: args.collect::<Result<_>>()?,
+        arg_fields: arg_fields.collect::<Result<_>>()?,
+        number_rows: 1,
+        return_field: Expr::ScalarFunction(call.clone()).to_field(input)?.1,
+        config_options: Default::default(),
+    });
+    Ok(outcome.is_ok())
 }
 
 /// Whether a part outside every [`Attempt`] passes the test, or cannot be tested.
