@@ -26,8 +26,8 @@ are made. PostgreSQL was no referee for groups at first: it sorts them, and its 
 `mode` and `percentile_disc` are an `array_agg` inside, which took that key too, and then no longer spilled. They now drop it.
 
 **Cost.** `array_agg` and `string_agg` over a series or a recursion hold a key beside each value, and sort each group. A result that joins a recursion
-is sorted, so it begins only when the recursion has ended. A select list that has a subquery is computed for all rows, and not only for those
-that its `LIMIT` keeps. None of this was timed.
+is sorted, so it begins only when the recursion has ended. A condition under a `LIMIT` meets all rows of a series of 100,000 to a million.
+None of this was timed. Two more costs were taken out in the [second try](bugs/a33-a-subquery-beside-a-recursion.md).
 
 **The key counts against the size of a row.** `array_agg(v)` over two million integers failed with 53200 on 256 MiB, because each value had the
 series' `bigint` beside it. Emitting the partial lists in portions did not help: the final list is as large. A series of integers is now its own key.

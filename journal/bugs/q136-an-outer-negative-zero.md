@@ -13,3 +13,5 @@ would not do: the value itself comes out of each later aggregate as 0.
 **Cost.** Two calls that copy no data, for each float that such a subquery reads. The estimates know less of those keys.
 
 **Tests.** `test_q136_…` in `tests/bugs/test_remainders.py`, and `tests/test_correlated_floats.py`.
+
+**Second try,** by a tester. It held in eight statements, with `real`, `NaN`, arrays, nested subqueries, `LATERAL`, `HAVING` and `UNION`. The earlier program was wrong in all eight.

@@ -7,3 +7,5 @@
 **Fix and cost.** [So do these now.](../unasked-order.md)
 
 **Tests.** `tests/test_row_order.py`, and `Orders` in `tests/fuzz/statements.py`.
+
+**Second try,** by a tester, with [a33](a33-a-subquery-beside-a-recursion.md). It held through joins, `FILTER`, `ROLLUP`, `mode` and nested limits, and while workers were killed. The rows differed from PostgreSQL's only where its own plan had lost the order.

@@ -251,7 +251,7 @@ impl<'a> Typing<'a> {
             LogicalPlan::TableScan(_) => self.exprs(plan).and_then(as_read),
             LogicalPlan::Union(node) => sets::union_all(node, self.keeps()),
             LogicalPlan::Distinct(Distinct::All(input)) => sets::distinct(take(input)),
-            LogicalPlan::Limit(node) => map_inputs(self.limit(node)?, order::keep_for_limit),
+            LogicalPlan::Limit(node) => order::keep_for_limit(self.limit(node)?),
             LogicalPlan::Sort(_) => return order::break_ties(keys::plan(self.exprs(plan)?)?),
             LogicalPlan::Values(node) => sets::values(node, self.keeps(), |value| {
                 self.expr(value, &Arc::new(DFSchema::empty()))

@@ -52,9 +52,22 @@ pub fn keep(rows: LogicalPlan) -> Result<LogicalPlan> {
     keep_for(rows, Reader::Client)
 }
 
-/// The same for the rows that a limit reads.
-pub fn keep_for_limit(rows: LogicalPlan) -> Result<LogicalPlan> {
-    keep_for(rows, Reader::Limit)
+/// The same for the rows that a `limit` reads.
+///
+/// A select list with a subquery would be computed below that sort, for all rows, and could fail for one
+/// that is not kept. So the limit goes below such a list.
+#[recursive::recursive]
+pub fn keep_for_limit(limit: LogicalPlan) -> Result<LogicalPlan> {
+    let rows = limit.inputs()[0].clone();
+    if let LogicalPlan::Projection(select) = &rows
+        && mentions(&rows, is_subquery)
+        && !with_keys(rows.clone(), Search::below(&rows))?.1.is_empty()
+    {
+        let first = refresh(map_inputs(limit, |_| Ok(take(select.input.clone())))?)?;
+        let first = keep_for_limit(first)?;
+        return map_inputs(rows, |_| Ok(first.clone()));
+    }
+    map_inputs(limit, |rows| keep_for(rows, Reader::Limit))
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -145,7 +158,10 @@ fn loses_order(plan: &LogicalPlan, moved: Moved, reader: Reader, search: Search)
         LogicalPlan::TableScan(scan) if let Some(series) = series_of(scan) => {
             // Of a series that nothing filters, only as many rows are made as its limit takes.
             return match reader {
-                Reader::Limit => !series.is_long || moved == Moved::No,
+                Reader::Limit if moved == Moved::No => true,
+                // One slice keeps its order, and without a sort it ends as soon as the limit is reached.
+                Reader::Limit if series.is_one_slice => moved == Moved::Joined,
+                Reader::Limit => !series.is_long,
                 Reader::Client => !series.is_long && moved == Moved::Joined,
             };
         }
@@ -447,10 +463,13 @@ fn with_branch_numbers(node: Union) -> Result<LogicalPlan> {
 /// A series of integers.
 struct Series {
     ascends: bool,
+    /// It is too short to be cut.
+    is_one_slice: bool,
     /// To sort all of it would keep a client or a limit waiting too long.
     is_long: bool,
 }
 
+const SHORT_SERIES: u64 = 100_000;
 const LONG_SERIES: u64 = 1_000_000;
 
 fn series_of(scan: &TableScan) -> Option<Series> {
@@ -459,7 +478,11 @@ fn series_of(scan: &TableScan) -> Option<Series> {
     let generator = generator.read();
     let series = generator.as_any().downcast_ref::<GenericSeriesState<i64>>()?;
     let steps = series.end().abs_diff(*series.start()).checked_div(series.step().unsigned_abs())?;
-    Some(Series { ascends: *series.step() > 0, is_long: steps > LONG_SERIES })
+    Some(Series {
+        ascends: *series.step() > 0,
+        is_one_slice: steps <= SHORT_SERIES,
+        is_long: steps > LONG_SERIES,
+    })
 }
 
 const KEY: &str = "__order";
