@@ -15,3 +15,11 @@ which is not understood gets an error, where it got no rows.
 **Left.** A name given by `CONSTRAINT` and a key that is `NOT ENFORCED` are not stored. A default is shown as written, without PostgreSQL's casts.
 
 **Tests.** `tests/clients/test_keys.py`, against PostgreSQL.
+
+**Second try,** by a tester. 50 queries in the shapes that ODBC, Rails, Django, Sequelize, DBeaver and others send, written from memory: the tools themselves were not run. Eight of `psql`'s commands gave no error.
+
+- ODBC's query for primary keys lists six tables with commas. The coordinator joined them as written, and ran out of its 1 GiB. Tables of `pg_catalog` are now ordered so that each has a condition with those before it (`catalog_joins.rs`).
+- A vector counted from 1, in silence, behind brackets, a cast or an alias, in a slice and in `array_position`. `indkey = '1'` was an error, and DBeaver's `pg_stat_get_numscans` was missing. All are fixed.
+- Left: `SELECT *` prints a vector as an array. `pg_index_column_has_property`, `pg_stat_user_indexes`, `tableoid` and `xmin` are missing, and `pg_get_indexdef` of each subscript in an `ARRAY(SELECT …)` is refused.
+
+`tests/clients/test_key_queries.py` has each kind.

@@ -17,6 +17,7 @@ mod aggregates;
 mod algebra;
 pub mod barrier;
 mod bind;
+mod catalog_joins;
 mod collecting;
 mod deferral;
 pub mod effects;

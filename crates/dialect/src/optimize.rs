@@ -73,6 +73,7 @@ fn run_passes(state: &SessionState, plan: LogicalPlan, shows_zeros: bool) -> Res
     let plan = with_deep_stack(|| {
         typing::resolve(plan, &simplifier, shows_zeros)
             .and_then(typing::keep_order)
+            .and_then(crate::catalog_joins::connect)
             .and_then(guards::guard_subqueries)
             .and_then(subquery::unnest)
             .and_then(|plan| check_plan(&plan).map(|()| plan))

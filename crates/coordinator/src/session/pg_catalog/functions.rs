@@ -128,6 +128,7 @@ static FUNCTIONS: &[Function] = &[
     number("pg_table_size", size),
     number("pg_total_relation_size", size),
     number("pg_indexes_size", |_| Ok(Some(0))),
+    number("pg_stat_get_numscans", |_| Ok(Some(0))),
     number("pg_database_size", |call| {
         Ok(Some(call.snapshot.relations.values().map(|it| it.bytes as i64).sum()))
     }),

@@ -7,51 +7,98 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArguments, Query, Subscript, Value,
+    FunctionArguments, Query, Select, SelectItem, Subscript, Value, Visitor,
 };
 use pivotwell_dialect::{call, folded, table_name};
-use pivotwell_visit::visit_expressions_mut;
+use pivotwell_visit::{Visit, visit_expressions_mut};
 
 use super::INFORMATION_SCHEMA;
 
 pub const VECTORS: [&str; 4] = ["indkey", "indoption", "indclass", "indcollation"];
+const YIELD_SUBSCRIPTS: [&str; 4] =
+    ["generate_subscripts", "array_lower", "array_upper", "array_position"];
 
-fn is_vector(expr: &Expr) -> bool {
-    let name = match expr {
-        Expr::Identifier(name) => Some(name),
-        Expr::CompoundIdentifier(parts) => parts.last(),
+/// The last part of a column's name.
+fn column_name(expr: &Expr) -> Option<String> {
+    match expr {
+        Expr::Identifier(name) => Some(folded(name)),
+        Expr::CompoundIdentifier(parts) => parts.last().map(folded),
+        Expr::Nested(inner) => column_name(inner),
         _ => None,
-    };
-    name.is_some_and(|name| VECTORS.contains(&&*folded(name)))
+    }
 }
 
 /// If `expr` is a vector, its text.
 pub fn printed(expr: &Expr) -> Option<Expr> {
-    is_vector(expr).then(|| call("array_to_string", vec![expr.clone(), text(" ")]))
+    let is_vector = VECTORS.contains(&&*column_name(expr)?);
+    is_vector.then(|| call("array_to_string", vec![expr.clone(), text(" ")]))
 }
 
-/// Has subscripts count from 0, and casts to text print as PostgreSQL does.
+/// The names that vectors have in a query: their own, and the aliases that its select lists give them.
+struct VectorNames(Vec<String>);
+
+impl VectorNames {
+    /// A vector that is cast to an array keeps its subscripts.
+    fn counts_from_zero(&self, expr: &Expr) -> bool {
+        match expr {
+            Expr::Nested(inner) | Expr::Cast { expr: inner, data_type: DataType::Array(_), .. } => {
+                self.counts_from_zero(inner)
+            }
+            _ => column_name(expr).is_some_and(|name| self.0.contains(&name)),
+        }
+    }
+}
+
+impl Visitor for VectorNames {
+    type Break = ();
+
+    fn post_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        for item in &select.projection {
+            if let SelectItem::ExprWithAlias { expr, alias } = item
+                && self.counts_from_zero(expr)
+            {
+                self.0.push(folded(alias));
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Has subscripts count from 0, and a vector read as in PostgreSQL where it meets text.
 pub fn rewrite(query: &mut Query) {
+    let mut names = VectorNames(VECTORS.map(String::from).into());
+    let _ = Visit::visit(&*query, &mut names);
+    let is_vector = |expr: &Expr| names.counts_from_zero(expr);
     let _ = visit_expressions_mut::<()>(query, |expr| {
         match expr {
             Expr::CompoundFieldAccess { root, access_chain } => {
-                if let [path @ .., AccessExpr::Subscript(Subscript::Index { index })] =
-                    &mut access_chain[..]
+                if let [path @ .., AccessExpr::Subscript(subscript)] = &mut access_chain[..]
                     && match path.last() {
                         Some(AccessExpr::Dot(column)) => is_vector(column),
                         Some(_) => false,
                         None => is_vector(root),
                     }
                 {
-                    shift(index, BinaryOperator::Plus);
+                    let bounds = match subscript {
+                        Subscript::Index { index } => vec![index],
+                        Subscript::Slice { lower_bound, upper_bound, .. } => {
+                            lower_bound.iter_mut().chain(upper_bound).collect()
+                        }
+                    };
+                    bounds.into_iter().for_each(|bound| shift(bound, BinaryOperator::Plus));
                 }
             }
             Expr::Cast {
                 expr: operand, data_type: DataType::Text | DataType::Varchar(_), ..
             } => printed(operand).into_iter().for_each(|text| **operand = text),
+            Expr::BinaryOp { left, op: BinaryOperator::Eq | BinaryOperator::NotEq, right }
+                if matches!(**right, Expr::Value(_)) =>
+            {
+                printed(left).into_iter().for_each(|text| **left = text)
+            }
             Expr::Function(function)
                 if let Some((_, name)) = table_name(&function.name)
-                    && matches!(&*name, "generate_subscripts" | "array_lower" | "array_upper")
+                    && YIELD_SUBSCRIPTS.contains(&&*name)
                     && first_argument(function).is_some_and(is_vector) =>
             {
                 shift(expr, BinaryOperator::Minus)

@@ -1,0 +1,68 @@
+"""Queries about keys, in the shapes that drivers and tools give them."""
+
+import pytest
+
+from tests.bugs import known_issue
+from tests.bugs.test_sql import agree, cases, ours, referee, servers
+from tests.clients.test_keys import urls
+
+__all__ = ["agree", "ours", "referee", "servers", "urls"]
+
+pytestmark = pytest.mark.usefixtures("urls")
+
+PRIMARY = "pg_index i WHERE indrelid = 'keyed'::regclass AND indisprimary"
+
+
+@cases(
+    as_odbc_lists_them="""SELECT own.attname::text, part.attnum, k.relname::text
+        FROM pg_attribute own, pg_attribute part, pg_class t, pg_index i, pg_namespace n, pg_class k
+        WHERE t.relname = 'keyed' AND n.nspname = 'public' AND n.oid = t.relnamespace
+            AND i.indrelid = t.oid AND i.indisprimary AND k.oid = i.indexrelid
+            AND part.attrelid = i.indexrelid AND own.attrelid = i.indrelid
+            AND own.attnum = i.indkey[part.attnum - 1]
+        ORDER BY 2""",
+    in_a_subquery="""SELECT (SELECT count(*)
+        FROM pg_attribute a, pg_attribute b, pg_attribute c, pg_index i
+        WHERE a.attrelid = i.indexrelid AND b.attrelid = i.indexrelid AND c.attrelid = i.indexrelid
+            AND i.indrelid = t.oid) FROM pg_class t WHERE relname = 'keyed'""",
+    lateral="""SELECT a.attname::text FROM pg_class t, pg_namespace n, pg_index i,
+            LATERAL (SELECT * FROM pg_attribute WHERE attrelid = i.indexrelid) a
+        WHERE t.relname = 'clash' AND a.attrelid <> t.oid AND i.indrelid = t.oid
+            AND n.oid = t.relnamespace""",
+)
+def test_tables_of_the_catalog_can_be_listed_in_any_order(agree, sql):
+    agree(f"SET statement_timeout = '60s'; {sql}")
+
+
+@cases(
+    cast=f"SELECT (indkey::int2[])[0], (i.indkey)[1] FROM {PRIMARY}",
+    slice=f"SELECT indkey[0:0], (indkey::int2[])[1:indnkeyatts - 1] FROM {PRIMARY}",
+    position=f"SELECT array_position(indkey, 2::int2)::int FROM {PRIMARY}",
+    alias=f"SELECT k[0], s.k[1] FROM (SELECT indkey AS k FROM {PRIMARY}) s",
+    text=f"SELECT indkey = '3 2', indkey <> '3' FROM {PRIMARY}",
+    scans=f"SELECT pg_stat_get_numscans(indexrelid) FROM {PRIMARY}",
+)
+def test_an_index_is_read_as_in_postgresql(agree, sql):
+    agree(sql)
+
+
+@known_issue(
+    "through a *, a vector of pg_index is printed as an array", fails_with="AssertionError"
+)
+def test_a_star_prints_a_vector_with_spaces(agree):
+    agree(f"SELECT * FROM (SELECT indkey FROM {PRIMARY}) s")
+
+
+@known_issue(
+    "some queries about keys use what the catalog lacks",
+    fails_with="AssertionError.*(0A000|42883|42P01|42703)",
+)
+@cases(
+    each_column=f"""SELECT ARRAY(SELECT pg_get_indexdef(indexrelid, k + 1, true)
+        FROM generate_subscripts(indkey, 1) k ORDER BY k) FROM {PRIMARY}""",
+    property=f"SELECT pg_index_column_has_property(indexrelid, 1, 'asc') FROM {PRIMARY}",
+    statistics="SELECT count(*) > 0 FROM pg_stat_user_indexes JOIN pg_index USING (indexrelid)",
+    system_column="SELECT tableoid FROM pg_constraint WHERE contype = 'f'",
+)
+def test_rarer_queries_about_keys_are_answered(agree, sql):
+    agree(sql)
