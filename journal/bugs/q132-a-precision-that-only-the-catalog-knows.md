@@ -20,3 +20,5 @@ Such a mark was not tried.
 
 **Fix, of the rest.** With [one declared type](../declared-types.md), a stored column and a cast both state their precision. A column that an earlier version made counts as `timestamp`.
 `test_q132_…` in `tests/bugs/test_declared_types.py` tries each pair of precisions of `timestamp`, `timestamptz` and `time`.
+
+**Third try,** by another tester. It held for stored `timestamp(0)` and `timestamp(6)` columns beside their casts, in grouping sets and `ROLLUP`. A cast to `timestamptz(2)` is refused, as before.

@@ -23,3 +23,6 @@ and so does Flight SQL unless the client takes `exact` numerics, as the shell do
 has a subquery or is unnested. Nothing was timed.
 
 **Left,** in `docs/dialect.md`: a choice inside an aggregate, a window, a grouping key, `DISTINCT ON` or any other subquery has the longest scale.
+
+**Second try,** by a tester. About 100 select lists, alone and under `DISTINCT`, `GROUP BY` and limits. No number was wrong. Zeros differed only in grouping keys, in a window, and in a limited subquery that is sorted again.
+Nested choices are slower to plan: `greatest` of a `numeric`, nested 10, 20 and 40 deep, took 0.05, 0.26 and 1.6 s, and before 0.01, 0.04 and 0.17 s (one run each, on a busy machine). Nested `CASE` costs what it did.

@@ -20,3 +20,6 @@ operation is taken for text. And `coalesce` of a `name`, a text and a constant i
 **Its test was broken.** All eight cases failed in their setup, with 53000: two copies on one worker. With one copy, the earlier program gave seven wrong answers and one error 42803.
 
 **Fix.** [One declared type](../declared-types.md), and one rule for where types meet. `USING` follows PostgreSQL: the shared column is a side's own only if that has the type and the modifier of both.
+
+**Second try,** by a tester. It held in about 45 meetings of `char(n)`, `varchar`, `text`, `name` and numerics: choices, comparisons, `USING`, set operations and `CREATE TABLE AS`. The folders of three released versions opened whole.
+`SELECT '1' INTERSECT SELECT 1` is refused, as it was before.

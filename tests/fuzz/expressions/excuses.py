@@ -204,7 +204,7 @@ def _wide_dimension(case: Case) -> bool:
     """Ours must be the answer for an `integer`, or NULL for a dimension that no array has."""
     if not re.match(r"function array_(upper|lower)\(.*\[\], bigint\)", case.theirs.message):
         return False
-    is_huge = re.search(r"\d{11}", case.sql) and case.ours.rows == (None,)
+    is_huge = re.search(r"\d{11}'::int8(?!\[)", case.sql) and case.ours.rows == (None,)
     return bool(is_huge) or case.is_as(case.sql.replace("::int8", "::int4"))
 
 
