@@ -10,7 +10,8 @@ from dataclasses import dataclass
 
 from benchmarks import links
 from benchmarks.links import Fault
-from harness.cluster import wait_until
+from harness import disks
+from harness.cluster import Node, wait_until
 from harness.testbed import Shape, TestBed
 
 _PAUSE_SECONDS, _SECONDS_BETWEEN_PAUSES = 1.5, 10
@@ -101,11 +102,20 @@ def _pauses(first_within_seconds: float) -> Fault:
 def _rolling_restart(after_seconds: float) -> Fault:
     def script(bed: TestBed, rng: random.Random, ended: threading.Event) -> None:
         ended.wait(after_seconds)
-        waiting = rng.sample(bed.workers, len(bed.workers))
-        while waiting and not ended.is_set():
-            bed.drain(waiting[-1])
-            wait_until(lambda: not waiting[-1].alive, "a worker to drain", _RESTARTING_SECONDS)
-            bed.restart(waiting.pop())
-            bed.await_workers()
+        for worker in rng.sample(bed.workers, len(bed.workers)):
+            if not ended.is_set():
+                _restart_gently(bed, worker)
 
     return _meanwhile(script)
+
+
+def _restart_gently(bed: TestBed, worker: Node) -> None:
+    """Waits for this worker alone, since one that was called slow is out of use for minutes."""
+
+    def is_back() -> bool:
+        return disks.worker_states(bed).get(worker.name) == "active"
+
+    bed.drain(worker)
+    wait_until(lambda: not worker.alive, f"{worker.name} to drain", _RESTARTING_SECONDS)
+    bed.restart(worker)
+    wait_until(is_back, f"{worker.name} to join", _RESTARTING_SECONDS)
