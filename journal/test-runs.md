@@ -240,3 +240,29 @@ that nothing is left. These differences remain, and [none changes a value](suspi
 - Some calls work that PostgreSQL lacks, such as with a `bigint` for an `integer`, `trunc` of a float to a scale, or `jsonb` compared with `json`.
 - `array_agg` takes arrays that are NULL or differ in length.
 - `make_timestamptz` with both a wrong date and a wrong zone complains of the zone. A date read as an interval is 22007 for 22015.
+
+## An independent review at `13a5c5e8`
+
+It found one wrong answer, and stopped there. Since `73aa1846`, a user's `TRY_CAST` that is alone in the select list of an unaliased series of
+`bigint`s is taken for the series' own narrowing cast, so `array_agg` and `row_number` follow its values and not the series.
+`test_a_try_cast_of_a_series_keeps_the_order_of_the_series` has three cases, which pass on `03c774c5`.
+
+| Try | Result |
+|---|---|
+| 264 queries against PostgreSQL: limits beside subqueries, lists and windows over 11 sources | 262 the same. Two differ in the order inside `array_agg` under `GROUP BY`. We kept the series' order in the one that was looked at, as `40717ff6` does. |
+| Giant groups on 192 MiB workers: 3 million rows with NaN, -0, NULL and 60 kB texts | Two queries of `count(DISTINCT)` and a median equal PostgreSQL's, and `approx_distinct` beside them equals itself alone. Two more, of `percentile_disc` and `mode`, were not awaited. |
+| 839 reads and writes with `random()` or `LIMIT`, through 41 kills and pauses of one or two of five workers | All counts right, no error, no broken invariant of the ledger. Queries started over. No disk was lost. |
+| Flight SQL: six scripts of transactions, cut after each step and each two in a row, by `pyarrow.flight` and ADBC | In over 120 cases the table had just what was confirmed. The run was ended early. No pass was shared. |
+| The profile's tables, read at two coordinators: nested views, cursors, failed, running and cancelled queries, a restart, a user made again | Nothing of another user or of a hiding view. |
+
+Changes to tests since `40717ff6`, judged by reading:
+
+| Change | Verdict |
+|---|---|
+| p30's reader, `test_lost_journal.py` | Rightly replaced: the faults and the assertion are the same. A count alone is now refused after a failover, and that is tested. |
+| The promise check's excuses and `rights` | Stricter for the old errors. The two new excuses need their cause at every 0.1 s of the wait, though they take the replica set from the program's own log. |
+| `_wide_dimension` | Right: the fuzzer writes arrays as one literal, so only the dimension can match. |
+| `conditions_that_narrow_the_scan_lose_no_row` | As strict: the same rows, by their real ids. |
+| The simulator in `e6b4ceac` and `571c9e1b` | Stricter: invariants after each step, and new tests. The timed model has other costs, so its figures do not compare with earlier ones. |
+| The simulator in `f33612d4` | A failed replay used to fail the seed, and now ends the query. The old kinds still reject that, except a 40001 for an unrepeatable query after two faults. |
+| `known_issue` with `fails_with`; the other Rust tests; `harness/` | Stricter; renamed or added to; no check removed. |
