@@ -73,6 +73,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 |---|---|
 | [What does the catalog cost a query?](catalog.md) | Two commits that are synced 0.2 s later, in 35 µs together. |
 | [When is a change of the catalog safe?](catalog-quorum.md) | Once a quorum of a recorded set of workers has it. After a start, a coordinator asks them before it answers. |
+| [How will a table hold a petabyte?](versioned-tables.md) | As an immutable tree of versioned records. It is a design, and not built. |
 | [How is a stored table written once, and kept?](stored-tables.md) | A write is a query whose result is its files, and a keeper with no memory repairs them. |
 | [Where do a file's copies go?](zones.md) | To near neighbours in other zones, on a ring of disk ids. |
 | [How are an object store's delays hidden?](far-files.md) | By fetching ahead for the same decoder, keeping short slices' bytes, and handing over footers. |
@@ -89,6 +90,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [How is the PostgreSQL protocol served?](client-protocol.md) | `pgwire`'s messages under our own loop, with rows encoded on several threads. |
 | [How does a Flight SQL answer outlive its connection?](flight-sql.md) | The client says how many rows it has, to any coordinator. |
 | [How is `pg_catalog` answered?](pg-catalog.md) | By our own dialect over stock layouts. A `SELECT` of a table that is always empty is dropped. |
+| [How will names and rights be resolved?](resolver.md) | Once, by ids, denying by default. It is a design, and not built. |
 | [One login for three doors?](logins.md) | Our own SCRAM, and tokens that are signed with a key of each user's. |
 | [How is a shrinking plan drawn?](query-picture.md) | A relation is named by the set of scans and operators in it. |
 | [Whose script does the console's editor show?](console-editor.md) | Only its author's. |

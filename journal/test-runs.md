@@ -245,7 +245,8 @@ that nothing is left. These differences remain, and [none changes a value](suspi
 
 It found one wrong answer, and stopped there. Since `73aa1846`, a user's `TRY_CAST` that is alone in the select list of an unaliased series of
 `bigint`s is taken for the series' own narrowing cast, so `array_agg` and `row_number` follow its values and not the series.
-`test_a_try_cast_of_a_series_keeps_the_order_of_the_series` has three cases, which pass on `03c774c5`.
+`test_a_try_cast_of_a_series_keeps_the_order_of_the_series` has three cases, which pass on `03c774c5`. The cast must now be one of the
+bare column to `integer`, of a series whose bounds fit.
 
 | Try | Result |
 |---|---|

@@ -33,10 +33,6 @@ def test_a_text_that_fits_a_row_is_made_from_a_series(db):
     assert db.execute(sql).fetchall() == [(6_888_895,)]
 
 
-@known_issue(
-    "a TRY_CAST that is alone in the select list of a series of bigints becomes its key of order",
-    fails_with=r"AssertionError: assert \[",
-)
 @pytest.mark.parametrize(
     ("item", "series", "expected"),
     [

@@ -332,8 +332,11 @@ fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<
             if (numbers_rows || is_for_call)
                 && let LogicalPlan::TableScan(scan) = select.input.as_ref()
                 && let Some(series) = series_of(scan)
+                && series.fits_integer
                 && let [narrowed] = &select.expr[..]
-                && matches!(narrowed.clone().unalias(), Expr::TryCast(_)) =>
+                && let Expr::TryCast(cast) = narrowed.clone().unalias()
+                && cast.expr.try_as_col().is_some()
+                && *cast.field.data_type() == DataType::Int32 =>
         {
             Ok(by_last_column(plan, series.ascends))
         }
@@ -463,6 +466,8 @@ fn with_branch_numbers(node: Union) -> Result<LogicalPlan> {
 /// A series of integers.
 struct Series {
     ascends: bool,
+    /// A cast to `integer` changes none of its values.
+    fits_integer: bool,
     /// It is too short to be cut.
     is_one_slice: bool,
     /// To sort all of it would keep a client or a limit waiting too long.
@@ -480,6 +485,7 @@ fn series_of(scan: &TableScan) -> Option<Series> {
     let steps = series.end().abs_diff(*series.start()).checked_div(series.step().unsigned_abs())?;
     Some(Series {
         ascends: *series.step() > 0,
+        fits_integer: [series.start(), series.end()].iter().all(|it| i32::try_from(**it).is_ok()),
         is_one_slice: steps <= SHORT_SERIES,
         is_long: steps > LONG_SERIES,
     })
