@@ -4,7 +4,11 @@
 
 ## Verdicts
 
-The latest 110 runs were on one loaded machine, all but one on a new seed, and **105 held**. No answer was wrong, no confirmed write was lost, and no worker
+Since the catalog got its quorum there have been 14 runs, each on a new seed: ten at `03c774c` and four at `13a5c5e`, with 12,670 statements, 309 faults and 1,915 answers equal to DuckDB's.
+**13 held**, one of them only once the judge was mended, and one found [p56](bugs/p56-replicas-refuse-all-after-a-power-cut.md). No answer was wrong, and no confirmed write was lost.
+Six were made at a load of about 100 on 32 cores, and so have few statements. None met the 55000 of a missing proof, and none has zones or takes commits back under a query.
+
+The 110 runs before those were on one loaded machine, all but one on a new seed, and **105 held**. No answer was wrong, no confirmed write was lost, and no worker
 passed its budget. The 2,487 errors that the documents allow, 2,229 of them with their coordinator's death, are each still a retry for a client.
 
 | Commit | Runs | Statements | Answers equal to DuckDB's | Writes | Pivots | Faults | Broken |
@@ -22,8 +26,8 @@ At `e536284`, before them, all 23 runs had held.
 
 The 25 runs that had shown a bug at `2a11e0a` were made again, 16 on `a12c702` and 9 on `c15d34a`. None showed its old bug. `coordinators` 13 showed p42, and held once that was fixed.
 
-[The list](../tests/promises/PROMISES.md) has a verdict for each promise and each admitted limit. Of the 127, 26 are broken by open bugs, 52 held in the
-random runs and 21 in a scene, and 28 are mended by the word of their bugs' tests.
+[The list](../tests/promises/PROMISES.md) has a verdict for each promise and each admitted limit. After those 110 runs, 26 of its 127 were broken by open bugs, 52 held in the
+random runs and 21 in a scene, and 28 were mended by the word of their bugs' tests.
 
 ### Errors that the documents allow
 
@@ -91,6 +95,20 @@ A + marks a developer's build of that commit with `d7019ed`, `1a2ffa9` and `f6f5
 
 | Commit | Scenario | Seed | Statements | Faults | Allowed | Result |
 |---|---|---|---|---|---|---|
+| `13a5c5e` | `alone` `--seconds 60` | 48203 | 508 | 14 | 82 | held |
+| `13a5c5e` | `mixed` `--seconds 60 --tamper` | 48201 | 1,051 | 14 | 5 | held |
+| `13a5c5e` | `power` `--seconds 60` | 48202 | 1,209 | 26 | 52 | held |
+| `13a5c5e` | `storm` `--seconds 60` | 48204 | 1,096 | 64 | 14 | held |
+| `03c774c` | `backups` `--seconds 60` | 48101 | 1,093 | 13 | 3 | held |
+| `03c774c` | `blackout` `--seconds 60` | 48103 | 223 | 19 | 8 | held |
+| `03c774c` | `coordinators` `--seconds 60` | 48105 | 446 | 17 | 9 | held |
+| `03c774c` | `database` `--seconds 60` | 48102 | 227 | 15 | 1 | held |
+| `03c774c` | `disks` `--seconds 60` | 48106 | 1,830 | 24 | 0 | held |
+| `03c774c` | `lossy` `--seconds 60` | 48108 | 1,560 | 11 | 5 | held |
+| `03c774c` | `power_shared` `--seconds 60` | 48109 | 787 | 34 | 122 | **broken**: p56 |
+| `03c774c` | `quorum` `--seconds 50 --tamper` | 48110 | 99 | 13 | 18 | **broken** by a mistake of the judge (13). The same record held once that was mended |
+| `03c774c` | `recoveries` `--seconds 60` | 48104 | 902 | 19 | 1 | held |
+| `03c774c` | `retirements` `--seconds 60` | 48107 | 1,639 | 26 | 0 | held |
 | `9c4f370` | `mixed` | 7400 | 1,439 | 20 | 9 | held |
 | `9c4f370` | `coordinators` | 7401 | 1,523 | 17 | 10 | held |
 | `9c4f370` | `storm` | 7402 | 1,935 | 82 | 26 | held |
@@ -470,3 +488,5 @@ p21 to p25, p29, p31, p32, p35, p42, p49, p51 to p53 and m8 were found here. [Th
     counted as lost. A streaming query over a window with ties ended as in p18, after 85,654 right rows. That is p51.
 12. Two seconds after an isolation of 5 s, one of three coordinators took the database to have lost commits, and started again. The database had no standby,
     had last crashed 25 s before, and alarmed no other coordinator. Nine statements failed, which breaks C7. No answer was wrong and no write was lost. That is p53.
+13. The new excuse for a missing quorum read the sets of replicas from `cluster.log`, but a node's first run logs to `logs/`. So it knew no set, and excused nothing: one 53000 and
+    two 08007s, each after 45 s with two of four replicas away. `--tamper` also called `stale_table` missed, since the record had one look at a table and the forgery changed nothing.
