@@ -9,6 +9,9 @@ that are "away or failing" is empty. No file is deleted, and nothing is logged. 
 `Folder::extend_replica` takes a record only if its sender shows that it has that commit. But the disk reports only the later of that id and its replica's head,
 so the sender never names the earlier one, and each record is refused without an error. `Remember` would mend the file, but a disk is told only of a commit that a quorum has.
 
+**Fix.** An id that the replica's head has passed is not asked for. The replica took its head only from a sender who had that id, and it checks each record
+against its head. Syncing the file at each commit would also do, at the cost of a second sync.
+
 **A wrong first test** wrote the old file back whole, and passed. Such a disk looks put back, so it is told the last commit again before any new one.
 
 **Test.** `test_p56_changes_go_on_after_the_disks_lose_their_last_commit_id` in `tests/bugs/test_power.py`. It passes on the program from before the quorum.

@@ -1,14 +1,9 @@
 """What a loss of power takes from the workers' disks: all that they had not synced."""
 
-from tests.bugs import known_issue
 from tests.bugs.test_recovery import await_workers, started
 from tests.bugs.test_storage import run
 
 
-@known_issue(
-    "p56: after a loss of power, the catalog's replicas can refuse every change",
-    fails_with=r"08007: the change is in the catalog, but on too few of its replicas",
-)
 def test_p56_changes_go_on_after_the_disks_lose_their_last_commit_id(tmp_path):
     with started(tmp_path, workers=3, catalog="sqlite") as cluster:
         run(cluster, "CREATE TABLE t WITH (copies = 3) AS SELECT 1 AS n")

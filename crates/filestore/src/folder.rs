@@ -161,8 +161,15 @@ impl Folder {
     pub fn extend_replica(&self, piece: RecordPiece) -> io::Result<ReplicaStatus> {
         self.check_id()?;
         let told = self.last_commit.lock().id();
-        if piece.end.as_ref().zip(told).is_some_and(|(end, told)| !end.may_follow(told)) {
-            return self.describe_replica();
+        if let Some((end, told)) = piece.end.as_ref().zip(told)
+            && !end.may_follow(told)
+        {
+            // A loss of power can put the id back behind the replica. The sender is not told of
+            // such an id, and the replica, which has followed it, checks the record by itself.
+            let status = self.describe_replica()?;
+            if status.head.is_none_or(|head| head.commit.revision <= told.revision) {
+                return Ok(status);
+            }
         }
         let replica = self.replica.extend(&piece)?;
         if let Some(end) = piece.end.filter(|end| replica.head == Some(end.span.mark)) {
