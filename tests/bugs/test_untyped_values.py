@@ -3,26 +3,83 @@
 import pytest
 
 from tests.bugs import known_issue
+from tests.bugs.test_declared_types import printed
 from tests.bugs.test_sql import agree, ours, referee, servers
 
 __all__ = ["agree", "ours", "referee", "servers"]
 
 
-@known_issue(
-    "beside a char(n), an untyped parameter that PostgreSQL takes for text loses its spaces",
-    fails_with="AssertionError",
-)
-@pytest.mark.parametrize(
-    "condition",
-    [
-        "$1::text IS NULL OR c = $1",
-        "v = $1 AND c = $1",
-        "c = ANY (ARRAY[$1])",
-        "CASE $1 WHEN c THEN true END",
-    ],
-)
+CONDITIONS = [
+    "$1::text IS NULL OR c = $1",
+    "$1::varchar IS NULL OR c = $1",
+    "$1::bpchar IS NULL OR c = $1",
+    "v = $1 AND c = $1",
+    "c = $1 AND v = $1",
+    "v::text = $1 AND c = $1",
+    "v IN ($1) AND c = $1",
+    "v IN ($1, 'z') AND c = $1",
+    "v BETWEEN $1 AND 'z' AND c = $1",
+    "v = $1 AND c IN ($1, 'z')",
+    "$1 = '' OR c = $1",
+    "coalesce($1, '') = '' OR c = $1",
+    "coalesce($1, v) = '' OR c = $1",
+    "length($1) = 0 OR c = $1",
+    "lower($1) = 'z' OR c = $1",
+    "$1 || 'x' = 'z' OR c = $1",
+    "v LIKE $1 AND c = $1",
+    "$1 IN (SELECT c FROM codes) AND v <> $1",
+    "$1 = ANY (ARRAY[c]) AND v <> $1",
+    "c = ANY (ARRAY[$1])",
+    "c <> ALL (ARRAY[$1, 'z'])",
+    "c = ANY (ARRAY[$1]::bpchar[])",
+    "c = ANY (ARRAY[$1, 'z'::varchar])",
+    "CASE $1 WHEN c THEN true END",
+    "CASE c WHEN $1 THEN true END",
+    "CASE v WHEN $1 THEN c = $1 END",
+]
+
+
+@pytest.mark.parametrize("condition", CONDITIONS)
 def test_a_parameter_that_is_inferred_as_text_keeps_its_spaces(agree, condition):
     agree(f"PREPARE asked AS SELECT count(*) FROM codes WHERE {condition}; EXECUTE asked ('a ')")
+
+
+def answers(connection, sql: str, values: list, oids: list[int] | None = None) -> list:
+    """Bound as text and in binary, before and after the statement is described."""
+    link, found = connection.pgconn, []
+    assert not link.prepare(b"", sql.encode(), oids).error_message
+    for _ in range(2):
+        found += [printed(link.exec_prepared(b"", values, [it] * len(values))) for it in (0, 1)]
+        assert not link.describe_prepared(b"").error_message
+    return found
+
+
+@pytest.mark.parametrize("condition", CONDITIONS)
+def test_the_protocol_keeps_the_type_of_the_first_use(referee, ours, condition):
+    sql = f"SELECT v FROM codes WHERE {condition} ORDER BY c"
+    for value in (b"a ", b"a", None):
+        assert answers(ours, sql, [value]) == answers(referee, sql, [value])
+
+
+@pytest.mark.parametrize("other", [0, 25, 1043], ids=["none", "text", "varchar"])
+def test_an_item_of_an_array_takes_the_type_of_another_parameter(referee, ours, other):
+    asked = "SELECT v FROM codes WHERE c = ANY (ARRAY[$1, $2])", [b"a ", b"z"], [0, other]
+    assert answers(ours, *asked) == answers(referee, *asked)
+
+
+@pytest.mark.parametrize("first, second", ["vc", "cv"])
+def test_a_list_has_the_type_of_its_first_use(agree, first, second):
+    agree(f"""PREPARE asked AS SELECT count(*) FROM codes
+        WHERE {first} = ANY ($1) AND {second} = ANY ($1); EXECUTE asked ('{{"a "}}')""")
+
+
+@known_issue(
+    "a parameter that is first looked up in a subquery of texts loses its spaces beside a char(n)",
+    fails_with="AssertionError",
+)
+def test_a_parameter_takes_the_type_of_a_subquerys_text(agree):
+    agree("""PREPARE asked AS SELECT count(*) FROM codes
+        WHERE $1 IN (SELECT v FROM codes) AND c = $1; EXECUTE asked ('a ')""")
 
 
 @known_issue("array_cat of two untyped parameters is refused", fails_with="AssertionError.*42883")

@@ -2,7 +2,7 @@
 //!
 //! It is found while the plan is typed, so that a placeholder meets the final type of its neighbours.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field};
@@ -30,8 +30,8 @@ pub struct ParameterTypes {
     pub demanded: HashMap<String, DataType>,
     /// Those that merely do, as the type that a function takes a NULL for.
     pub accepted: HashMap<String, DataType>,
-    /// Those that meet a `char(n)` or are cast to one, and so are one.
-    pub characters: HashSet<String>,
+    /// Which type of text each is, or its items are, if it turns out to be a text.
+    pub text_types: HashMap<String, BaseType>,
     /// The arguments of the call at hand that its function is left to type.
     open_arguments: Vec<String>,
 }
@@ -54,7 +54,13 @@ impl ParameterTypes {
                 self.operands(&range.expr, Operator::GtEq, &range.low, schema);
                 self.operands(&range.expr, Operator::LtEq, &range.high, schema)
             }
-            Expr::InList(test) => self.unify([&*test.expr].into_iter().chain(&test.list), schema),
+            Expr::InList(test) => {
+                if let [only] = &test.list[..] {
+                    self.note_compared(&test.expr, only, schema);
+                }
+                self.unify([&*test.expr].into_iter().chain(&test.list), schema)
+            }
+            Expr::Like(test) => self.note_text([&*test.expr, &*test.pattern], BaseType::Text),
             Expr::Not(operand)
             | Expr::IsTrue(operand)
             | Expr::IsFalse(operand)
@@ -65,11 +71,14 @@ impl ParameterTypes {
             Expr::Case(case) => {
                 let tests = case.when_then_expr.iter().map(|(test, _)| &**test);
                 match case.expr.as_deref() {
-                    Some(operand) => self.unify(tests.chain([operand]), schema),
+                    Some(operand) => {
+                        tests.clone().for_each(|test| self.note_compared(operand, test, schema));
+                        self.unify(tests.chain([operand]), schema)
+                    }
                     None => self.demand(tests, &DataType::Boolean),
                 }
                 let results = case.when_then_expr.iter().map(|(_, result)| &**result);
-                self.unify(results.chain(case.else_expr.as_deref()), schema)
+                self.unify(case.else_expr.as_deref().into_iter().chain(results), schema)
             }
             Expr::ScalarFunction(call) => self.arguments(call, schema),
             Expr::AggregateFunction(call) => self.leave_open(&call.params.args),
@@ -88,7 +97,7 @@ impl ParameterTypes {
 
     fn arguments(&mut self, call: &ScalarFunction, schema: &DFSchema) {
         if call.func == *TO_CHARACTER {
-            self.characters.extend(call.args.first().and_then(name_of).map(String::from));
+            self.note_text(call.args.first(), BaseType::Char);
             self.demand(call.args.first(), &TEXT);
         }
         match (call.name(), &call.args[..]) {
@@ -149,7 +158,13 @@ impl ParameterTypes {
             }
             // It reads the text of a timestamp too.
             ("time_to_timestamp", [seconds]) => self.accept([seconds], &DataType::Float64),
-            (_, all) => self.leave_open(all),
+            (name, all) => {
+                // A row and the dialect's own markers hand a value on in whatever type it has.
+                if call.func != *ROW && !name.starts_with("__") {
+                    self.note_arguments(&all.iter().collect::<Vec<_>>(), schema);
+                }
+                self.leave_open(all)
+            }
         }
     }
 
@@ -231,7 +246,9 @@ impl ParameterTypes {
             return self.demand([left, right], &Boolean);
         }
         if is_comparison(op) {
-            self.note_characters(&[left, right], schema);
+            self.note_compared(left, right, schema);
+        } else {
+            self.note_arguments(&[left, right], schema);
         }
         let Some(other) = self.known_type(left, schema).or(self.known_type(right, schema)) else {
             if is_comparison(op) {
@@ -259,7 +276,7 @@ impl ParameterTypes {
 
     fn unify<'a>(&mut self, operands: impl IntoIterator<Item = &'a Expr>, schema: &DFSchema) {
         let operands: Vec<_> = operands.into_iter().collect();
-        self.note_characters(&operands, schema);
+        self.note_text(operands.iter().copied(), text_beside(&operands, schema));
         let common = common(operands.iter().filter_map(|it| self.known_type(it, schema)));
         match common {
             Some(DataType::Null) => self.accept(operands, &DataType::Utf8),
@@ -268,12 +285,25 @@ impl ParameterTypes {
         }
     }
 
-    fn note_characters(&mut self, operands: &[&Expr], schema: &DFSchema) {
-        let open: Vec<_> = operands.iter().filter_map(|it| name_of(it)).collect();
-        let others = operands.iter().filter(|it| !open.is_empty() && name_of(it).is_none());
-        if SqlType::common(others.filter_map(|it| type_of(it, schema).ok())).base == BaseType::Char
-        {
-            self.characters.extend(open.into_iter().map(String::from));
+    /// A `varchar` has no operators of its own, so it is compared as `text`.
+    fn note_compared(&mut self, left: &Expr, right: &Expr, schema: &DFSchema) {
+        match text_beside(&[left, right], schema) {
+            BaseType::Varchar => self.note_text([left, right], BaseType::Text),
+            own => self.note_text([left, right], own),
+        }
+    }
+
+    /// Functions and operators take `text`, except those of arrays, which take the items' type.
+    fn note_arguments(&mut self, arguments: &[&Expr], schema: &DFSchema) {
+        let is_nested = |it: &&Expr| self.known_type(it, schema).is_some_and(|it| it.is_nested());
+        if arguments.iter().any(|it| name_of(it).is_some()) && !arguments.iter().any(is_nested) {
+            self.note_text(arguments.iter().copied(), BaseType::Text);
+        }
+    }
+
+    fn note_text<'a>(&mut self, operands: impl IntoIterator<Item = &'a Expr>, own: BaseType) {
+        for name in operands.into_iter().filter_map(name_of) {
+            self.text_types.entry(name.into()).or_insert(own);
         }
     }
 
@@ -307,6 +337,16 @@ impl ParameterTypes {
             it.field = found.map(|found| Arc::new(Field::new("", found.clone(), true)));
         }
         operand
+    }
+}
+
+/// The type of text that the placeholders among `operands` take from the others.
+fn text_beside(operands: &[&Expr], schema: &DFSchema) -> BaseType {
+    let has_open = operands.iter().any(|it| name_of(it).is_some());
+    let others = operands.iter().filter(|it| has_open && name_of(it).is_none());
+    match SqlType::common(others.filter_map(|it| type_of(it, schema).ok())).base {
+        BaseType::Unknown => BaseType::Text,
+        own => own,
     }
 }
 

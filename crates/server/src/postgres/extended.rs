@@ -27,8 +27,8 @@ pub struct Prepared {
     /// `None` if the text held no statement.
     statement: Option<Statement>,
     parameters: Vec<Type>,
-    /// Whether the client gave each its type.
-    are_declared: Vec<bool>,
+    /// Whether the client gave each its type, or the statement has decided which type of text it is.
+    are_settled: Vec<bool>,
     promise: Promise,
     bytes: usize,
     _charge: Option<Charge>,
@@ -110,11 +110,9 @@ impl Connection {
         let _charge =
             counts(&name, bytes).then(|| self.session.charge_prepared(bytes)).transpose()?;
         let promise = Promise::default();
-        let are_declared = parameters.iter().map(|it| *it != Type::UNKNOWN).collect();
-        self.prepared.insert(
-            name,
-            Prepared { statement, parameters, are_declared, promise, bytes, _charge },
-        );
+        let are_settled = parameters.iter().map(|it| *it != Type::UNKNOWN).collect();
+        self.prepared
+            .insert(name, Prepared { statement, parameters, are_settled, promise, bytes, _charge });
         self.outbox.push(ParseComplete::new());
         Ok(())
     }
@@ -129,13 +127,14 @@ impl Connection {
             )));
         }
         let formats = Format::expand(&bind.parameter_format_codes, given)?;
-        let mut types = prepared.parameters.clone();
+        let (mut types, mut are_settled) =
+            (prepared.parameters.clone(), prepared.are_settled.clone());
         // Bytes say nothing without a type.
         if let Some(statement) = &prepared.statement
             && types.iter().zip(&formats).any(|it| it == (&Type::UNKNOWN, &Format::Binary))
         {
             self.session.begin_statement();
-            describe(&self.session, statement, &mut types, &prepared.are_declared).await?;
+            describe(&self.session, statement, &mut types, &mut are_settled).await?;
             // PostgreSQL has an `integer` in some places where we have a `bigint`.
             for (at, own) in types.iter_mut().enumerate().filter(|(_, own)| **own == Type::INT8) {
                 let is_short = bind.parameters[at].as_ref().is_some_and(|it| it.len() == 4);
@@ -147,7 +146,7 @@ impl Connection {
         let mut values: Vec<Parameter> = (types.iter().zip(formats).zip(&bind.parameters))
             .map(|((of, format), bytes)| parameters::decode(of, format, bytes.as_deref()))
             .collect::<Result<_>>()?;
-        keep_open(&mut values, &prepared.are_declared);
+        keep_open(&mut values, &are_settled);
         let statement = prepared.statement.clone();
         statement.iter().try_for_each(|statement| self.session.check_usable(Some(statement)))?;
         let name = bind.portal_name.unwrap_or_default();
@@ -204,7 +203,7 @@ impl Connection {
         let columns = match &prepared.statement {
             Some(statement) => {
                 let (session, types) = (&self.session, &mut prepared.parameters);
-                describe(session, statement, types, &prepared.are_declared).await?
+                describe(session, statement, types, &mut prepared.are_settled).await?
             }
             None => None,
         };
@@ -363,8 +362,8 @@ fn counts(name: &str, bytes: usize) -> bool {
 }
 
 /// A parameter that was only described as `text` still takes the type of the text that it meets.
-fn keep_open(parameters: &mut [Parameter], are_declared: &[bool]) {
-    for (parameter, _) in parameters.iter_mut().zip(are_declared).filter(|it| !it.1) {
+fn keep_open(parameters: &mut [Parameter], are_settled: &[bool]) {
+    for (parameter, _) in parameters.iter_mut().zip(are_settled).filter(|it| !it.1) {
         parameter.text_type.take_if(|it| *it == pivotwell_dialect::BaseType::Text);
     }
 }
@@ -374,14 +373,17 @@ async fn describe(
     session: &Session,
     statement: &Statement,
     types: &mut [Type],
-    are_declared: &[bool],
+    are_settled: &mut [bool],
 ) -> Result<Option<SchemaRef>> {
     let mut nulls: Vec<_> = types.iter().map(declared_parameter).collect();
-    keep_open(&mut nulls, are_declared);
+    keep_open(&mut nulls, are_settled);
     let description = session.describe(statement, nulls).await?;
-    for (own, inferred) in types.iter_mut().zip(&description.parameters) {
+    for ((own, is_settled), inferred) in
+        types.iter_mut().zip(are_settled).zip(&description.parameters)
+    {
         if *own == Type::UNKNOWN {
             *own = inferred_type(inferred);
+            *is_settled = inferred.text_type.is_some();
         }
     }
     Ok(description.columns)

@@ -13,13 +13,13 @@ use datafusion::sql::sqlparser::ast::{
     self, Expr, FunctionArg, FunctionArgExpr, SelectItem, SetExpr, VisitorMut,
 };
 use itertools::Itertools;
-use pivotwell_dialect::{BaseType, ParameterTypes, call};
+use pivotwell_dialect::{BaseType, ParameterTypes, SqlType, call};
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::{VisitMut, visit_expressions};
 
 use super::{
     Parameter, Purpose, Value, cast, escape_of, frames, index, parameter, placeholder, plain_type,
-    rewrite, sql_type,
+    rewrite, sql_type, texts,
 };
 
 /// One placeholder in the text.
@@ -38,6 +38,8 @@ struct Use {
     fixed: Option<DataType>,
     /// It is the offset of a `RANGE`, and has been put beside that frame's key.
     is_distance: bool,
+    /// Which type of text it is, in a place that the plan no longer shows.
+    text_type: Option<BaseType>,
 }
 
 /// Gives each use a name of its own, so that each is typed by itself.
@@ -104,6 +106,14 @@ fn with_open_uses(
     columns: &[DataType],
 ) -> Result<(Box<ast::Query>, Uses)> {
     frames::bind(&mut query, parameters, Purpose::Typing)?;
+    if parameters.iter().any(is_varchar) {
+        // An array's other items take the type of a `varchar`, which a bare constant would hide.
+        rewrite(&mut query, |expr| {
+            let Expr::Array(array) = expr else { return Ok(()) };
+            let declared = |it: &&mut Expr| matches!(parameter(it, parameters), Ok(Some(it)) if is_varchar(it));
+            texts::bind(array.elem.iter_mut().filter(declared).collect(), parameters)
+        })?;
+    }
     rewrite(&mut query, |expr| {
         if let Some(bound) = parameter(expr, parameters)?.filter(|it| it.data_type.is_some()) {
             let has_no_literal = matches!(bound.value, Value::JustAbove(_));
@@ -115,6 +125,23 @@ fn with_open_uses(
     let _ = query.visit(&mut uses);
     uses.note_columns(&query, columns);
     Ok((query, uses))
+}
+
+fn is_varchar(parameter: &Parameter) -> bool {
+    parameter.text_type == Some(BaseType::Varchar)
+}
+
+fn unbracketed(mut expr: &Expr) -> &Expr {
+    while let Expr::Nested(inner) = expr {
+        expr = inner;
+    }
+    expr
+}
+
+/// Whether it is a use, a quoted constant or a bare NULL.
+fn is_untyped(operand: &Expr) -> bool {
+    matches!(unbracketed(operand), Expr::Value(it)
+        if matches!(it.value, ast::Value::Placeholder(_) | ast::Value::Null | ast::Value::SingleQuotedString(_)))
 }
 
 /// Puts NULL for each expression that has a later use of a parameter, and no first one.
@@ -157,10 +184,7 @@ fn number_of(expr: &Expr) -> Option<usize> {
 
 /// Where PostgreSQL prefers one type for an operand that has none, this casts it to that.
 fn prefer(operand: &mut Expr, type_name: &str) {
-    let mut inside = &*operand;
-    while let Expr::Nested(inner) = inside {
-        inside = inner;
-    }
+    let inside = unbracketed(operand);
     if number_of(inside).is_some()
         && let Ok(typed) = cast(inside.clone(), type_name)
     {
@@ -229,10 +253,18 @@ fn settle(
     };
     let (stored, computed): (Vec<_>, Vec<_>) = uses.iter().partition(|it| it.stored_as.is_some());
     if parameter.data_type.is_none()
-        && let Some((first, own)) = computed.into_iter().find_map(|it| Some((it, demanded(it)?)))
+        && let Some(own) = computed.iter().find_map(|it| demanded(it))
     {
+        let text_type = |it: &Use| it.text_type.or(found.text_types.get(&it.name).copied());
+        let first = computed.iter().find(|it| text_type(it).is_some() || demanded(it).is_some());
+        let is_text = SqlType::held_as(&own).base == BaseType::Text;
+        parameter.text_type = first.filter(|_| is_text).and_then(|first| match text_type(first)? {
+            BaseType::Char => Some(BaseType::Char),
+            // A quoted constant is read the same, unless another use or the syntax misleads it.
+            BaseType::Text if uses.len() > 1 || first.text_type.is_some() => Some(BaseType::Text),
+            _ => None,
+        });
         parameter.data_type = Some(own);
-        parameter.text_type = found.characters.contains(&first.name).then_some(BaseType::Char);
     }
     if let Some(known) = &parameter.data_type {
         return Ok(known.clone());
@@ -312,6 +344,32 @@ impl Uses {
         }
     }
 
+    /// The operand of a `CASE` and the items of an array are `text`, whatever they are compared with.
+    fn note_texts(&mut self, expr: &Expr) {
+        let is_text = |item: &Expr| {
+            is_untyped(item) || matches!(item, Expr::Cast { data_type: ast::DataType::Text, .. })
+        };
+        let (operands, own) = match expr {
+            Expr::Case { operand: Some(operand), .. } => {
+                (std::slice::from_ref(&**operand), Some(BaseType::Text))
+            }
+            Expr::Array(array) if array.elem.iter().all(is_text) => {
+                (&array.elem[..], Some(BaseType::Text))
+            }
+            Expr::Cast { expr: value, data_type, .. } => {
+                let operands = match unbracketed(value) {
+                    Expr::Array(array) => &array.elem[..],
+                    value => std::slice::from_ref(value),
+                };
+                (operands, SqlType::written(data_type).map(|it| it.base))
+            }
+            _ => return,
+        };
+        for operand in operands {
+            self.find(unbracketed(operand)).into_iter().for_each(|it| it.text_type = own);
+        }
+    }
+
     /// No placeholder can be planned in a frame, so one that has any is dropped.
     fn note_frame(&mut self, window: &mut ast::WindowSpec) {
         let Some(frame) = &mut window.window_frame else { return };
@@ -383,6 +441,7 @@ impl VisitorMut for Uses {
         } else if let Expr::UnaryOp { op: ast::UnaryOperator::Plus, expr: operand } = expr {
             prefer(operand, "DOUBLE");
         }
+        self.note_texts(expr);
         frames::window_of(expr).into_iter().for_each(|window| self.note_frame(window));
         escape_of(expr).into_iter().for_each(|it| *it = ast::Value::SingleQuotedString("".into()));
         if let Some(parameter) = placeholder(expr).and_then(index) {
