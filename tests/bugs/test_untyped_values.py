@@ -87,13 +87,46 @@ def test_two_untyped_arrays_are_arrays_of_text(agree):
     agree("PREPARE joined AS SELECT array_cat($1, $2); EXECUTE joined ('{a}', '{b}')")
 
 
-@known_issue(
-    "substring reads two untyped arguments as positions, and not as a pattern and its escape",
-    fails_with="AssertionError",
+@pytest.mark.parametrize(
+    "script",
+    [
+        "PREPARE cut AS SELECT substring('hello', $1, $2); EXECUTE cut ('2', '3')",
+        """PREPARE cut AS SELECT substring('hello', $1, $2); EXECUTE cut ('%#"l+#"%', '#')""",
+        "PREPARE cut AS SELECT substring('hello' FROM $1 FOR '3'); EXECUTE cut ('2')",
+        "PREPARE cut (text, varchar) AS SELECT substring('hello', $1, $2); EXECUTE cut ('2', '3')",
+        "SELECT substring('hello', '2', '3')",
+        "SELECT substring(v FROM ('1') FOR ('1')) FROM codes",
+    ],
 )
-@pytest.mark.parametrize("arguments", ["'2', '3'", """'%#"l+#"%', '#'"""])
-def test_two_untyped_arguments_of_substring_are_texts(agree, arguments):
-    agree(f"PREPARE cut AS SELECT substring('hello', $1, $2); EXECUTE cut ({arguments})")
+def test_two_untyped_arguments_of_substring_are_texts(agree, script):
+    agree(script, or_refused=("0A000",))
+
+
+def test_a_driver_is_told_how_to_pass_positions_to_substring(ours):
+    failed = ours.pgconn.exec_params(b"SELECT substring('hello', $1, $2)", [b"2", b"3"])
+    assert b"cast one to integer" in failed.error_message
+
+
+@pytest.mark.parametrize(
+    "value, oids",
+    [("substring('hello', $1, $2)", it) for it in ([23, 23], [21, 21], [23, 0], [0, 23])]
+    + [
+        ("substr('hello', $1, $2)", None),
+        ("substring('hello', $1::int, $2)", None),
+        ("substring('hello', $1, 2), substring('hello' FROM 1 FOR $2)", None),
+        ("$1 + 1, substring('hello', $1, $2)", None),
+    ],
+)
+@pytest.mark.parametrize("is_described", [False, True])
+def test_an_integer_makes_positions_of_substrings_arguments(
+    referee, ours, value, oids, is_described
+):
+    def answer(link) -> list:
+        assert not link.prepare(b"", f"SELECT {value}".encode(), oids).error_message
+        assert not (is_described and link.describe_prepared(b"").error_message)
+        return printed(link.exec_prepared(b"", [b"2", b"3"]))
+
+    assert answer(ours.pgconn) == answer(referee.pgconn)
 
 
 @known_issue(

@@ -77,6 +77,16 @@ pub fn expand(expr: &mut Expr) -> Result<()> {
             shorthand: false,
             ..
         } if is_text(pattern) => Some(call("regexp_substring", vec![take(expr), take(pattern)])),
+        Expr::Substring {
+            substring_from: Some(pattern),
+            substring_for: Some(escape),
+            shorthand: false,
+            ..
+        } if is_text(pattern) && is_text(escape) => {
+            let hint = "Two texts or untyped parameters are a pattern and its escape. \
+                For positions, cast one to integer, or call substr.";
+            return Err(Error::unsupported("substring with a SIMILAR pattern").with_hint(hint));
+        }
         Expr::Cast { expr, data_type: DataType::Array(_), .. } => {
             read_array(expr)?;
             None
@@ -248,6 +258,7 @@ fn json_part(function: &str, document: Expr, steps: Expr, as_text: bool) -> Expr
 /// As far as its spelling tells. A placeholder is text wherever it can be.
 fn is_text(expr: &Expr) -> bool {
     match expr {
+        Expr::Nested(inner) => is_text(inner),
         Expr::Value(it) if matches!(it.value, Value::Placeholder(_)) => true,
         Expr::Cast { data_type, .. } => matches!(data_type, DataType::Text | DataType::Varchar(_)),
         other => quoted(other).is_some(),

@@ -440,6 +440,18 @@ impl VisitorMut for Uses {
             self.note_constants(&call.name, &list.args);
         } else if let Expr::UnaryOp { op: ast::UnaryOperator::Plus, expr: operand } = expr {
             prefer(operand, "DOUBLE");
+        } else if let Expr::Substring {
+            expr: text,
+            substring_from: Some(pattern),
+            substring_for: Some(escape),
+            shorthand: false,
+            ..
+        } = expr
+            && is_untyped(pattern)
+            && is_untyped(escape)
+        {
+            // The dialect refuses three texts, but another use may yet make a position of one.
+            *expr = call("replace", vec![*text.clone(), *pattern.clone(), *escape.clone()]);
         }
         self.note_texts(expr);
         frames::window_of(expr).into_iter().for_each(|window| self.note_frame(window));
