@@ -28,10 +28,14 @@ CONDITIONS = [
     "$1 || 'x' = 'z' OR c = $1",
     "v LIKE $1 AND c = $1",
     "$1 IN (SELECT c FROM codes) AND v <> $1",
+    "$1 IN (SELECT max(c) FROM codes WHERE c < 'b') AND v <> $1",
+    "$1 IN (SELECT v FROM codes) AND c = $1",
+    "($1, 1) IN (SELECT c, 1 FROM codes) AND v <> $1",
+    "($1, 1) IN (SELECT v, 1 FROM codes) AND c = $1",
     "$1 = ANY (ARRAY[c]) AND v <> $1",
     "c = ANY (ARRAY[$1])",
     "c <> ALL (ARRAY[$1, 'z'])",
-    "c = ANY (ARRAY[$1]::bpchar[])",
+    "c = ANY (ARRAY[$1]::varchar[])",
     "c = ANY (ARRAY[$1, 'z'::varchar])",
     "CASE $1 WHEN c THEN true END",
     "CASE c WHEN $1 THEN true END",
@@ -71,15 +75,6 @@ def test_an_item_of_an_array_takes_the_type_of_another_parameter(referee, ours, 
 def test_a_list_has_the_type_of_its_first_use(agree, first, second):
     agree(f"""PREPARE asked AS SELECT count(*) FROM codes
         WHERE {first} = ANY ($1) AND {second} = ANY ($1); EXECUTE asked ('{{"a "}}')""")
-
-
-@known_issue(
-    "a parameter that is first looked up in a subquery of texts loses its spaces beside a char(n)",
-    fails_with="AssertionError",
-)
-def test_a_parameter_takes_the_type_of_a_subquerys_text(agree):
-    agree("""PREPARE asked AS SELECT count(*) FROM codes
-        WHERE $1 IN (SELECT v FROM codes) AND c = $1; EXECUTE asked ('a ')""")
 
 
 @known_issue("array_cat of two untyped parameters is refused", fails_with="AssertionError.*42883")

@@ -182,9 +182,9 @@ impl ParameterTypes {
                     let rows = test.subquery.subquery.inputs();
                     let columns = rows.iter().flat_map(|it| it.schema().fields());
                     (row.args.iter().zip(columns))
-                        .for_each(|(item, column)| self.demand([item], column.data_type()))
+                        .for_each(|(item, column)| self.look_up(item, column))
                 }
-                value => self.demand([value], column.data_type()),
+                value => self.look_up(value, column),
             }
         }
         let _ = typed.apply(|part| {
@@ -285,12 +285,14 @@ impl ParameterTypes {
         }
     }
 
-    /// A `varchar` has no operators of its own, so it is compared as `text`.
     fn note_compared(&mut self, left: &Expr, right: &Expr, schema: &DFSchema) {
-        match text_beside(&[left, right], schema) {
-            BaseType::Varchar => self.note_text([left, right], BaseType::Text),
-            own => self.note_text([left, right], own),
-        }
+        self.note_text([left, right], compared_as(text_beside(&[left, right], schema)));
+    }
+
+    /// Types a value that is looked up in a subquery's column.
+    fn look_up(&mut self, value: &Expr, column: &Field) {
+        self.note_text([value], compared_as(SqlType::of(column).base));
+        self.demand([value], column.data_type());
     }
 
     /// Functions and operators take `text`, except those of arrays, which take the items' type.
@@ -348,6 +350,11 @@ fn text_beside(operands: &[&Expr], schema: &DFSchema) -> BaseType {
         BaseType::Unknown => BaseType::Text,
         own => own,
     }
+}
+
+/// A `varchar` has no operators of its own, so it is compared as `text`.
+fn compared_as(own: BaseType) -> BaseType {
+    if own == BaseType::Varchar { BaseType::Text } else { own }
 }
 
 fn common(mut types: impl Iterator<Item = DataType>) -> Option<DataType> {
