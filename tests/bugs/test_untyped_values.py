@@ -36,6 +36,7 @@ CONDITIONS = [
     "c = ANY (ARRAY[$1])",
     "c <> ALL (ARRAY[$1, 'z'])",
     "c = ANY (ARRAY[$1]::varchar[])",
+    "c = ANY (ARRAY[$1]::bpchar[])",
     "c = ANY (ARRAY[$1, 'z'::varchar])",
     "CASE $1 WHEN c THEN true END",
     "CASE c WHEN $1 THEN true END",
@@ -75,6 +76,16 @@ def test_an_item_of_an_array_takes_the_type_of_another_parameter(referee, ours, 
 def test_a_list_has_the_type_of_its_first_use(agree, first, second):
     agree(f"""PREPARE asked AS SELECT count(*) FROM codes
         WHERE {first} = ANY ($1) AND {second} = ANY ($1); EXECUTE asked ('{{"a "}}')""")
+
+
+@pytest.mark.parametrize(
+    "array",
+    ["ARRAY['a ', NULL]", """'{"a ",z}'""", "ARRAY[v]", "ARRAY[c]", "'{}'", "NULL", "ARRAY[]"],
+)
+def test_a_cast_to_an_array_of_bpchar_has_items_of_that_type(agree, array):
+    items = f"{array}::bpchar[]"
+    agree(f"""SELECT c = ANY ({items}), v <> ALL ({items}), ({items})[1] || '|',
+        cardinality({items}) FROM codes ORDER BY c""")
 
 
 @known_issue("array_cat of two untyped parameters is refused", fails_with="AssertionError.*42883")

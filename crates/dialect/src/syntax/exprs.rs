@@ -361,6 +361,9 @@ fn convert(value: Expr, data_type: DataType) -> Expr {
             let name = Expr::value(Value::SingleQuotedString(own.base.name().into()));
             typed_as(cast(call(ITEMS_OF_KIND.name(), vec![value, name]), data_type), own)
         }
+        DataType::Array(_) if declared == Some(BaseType::Char.into()) => {
+            call(TO_CHARACTER.name(), vec![cast(value, data_type), number(0)])
+        }
         long if has_over_38_digits(&long) => call(PROVISIONAL.name(), vec![cast(value, long)]),
         other => cast(value, other),
     }
