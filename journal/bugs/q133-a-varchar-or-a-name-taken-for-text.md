@@ -23,4 +23,4 @@ carry its declared type beside Arrow's, from both `PREPARE` and the protocol. Th
 `tests/bugs/test_declared_types.py` binds each type of text in each place.
 
 **Third try,** by another tester. 240 bindings of five types beside a `char(n)`, and 7,979 cases of the parameters' fuzzer. Every declared type held. An *untyped* parameter that PostgreSQL infers as `text` still loses its
-trailing spaces beside a `char(n)`, as it did before: `$1::text IS NULL OR code = $1` with `'a '` finds `'a'`. It is bound as a quoted constant, which takes a type at each use. `tests/bugs/test_untyped_values.py` expects that failure.
+trailing spaces beside a `char(n)`, as it did before: `$1::text IS NULL OR code = $1` with `'a '` finds `'a'`. It is bound as a quoted constant, which takes a type at each use. That is [mended too](untyped-values-take-one-type.md).

@@ -1,0 +1,21 @@
+# Untyped values were read in another type than PostgreSQL's
+
+**How it showed.** With `'a '`, `$1::text IS NULL OR code = $1` found the `char(4)` `'a'`. And `substring('hello', $1, $2)` with `'2'` and `'3'` gave `ell`,
+where PostgreSQL reads a pattern and an escape, and gives NULL.
+
+**Cause.** Inference found a parameter's Arrow type, and of the types of text only `bpchar`. Any other was bound as a quoted constant, which takes a type at
+each use. The arguments of `substring` were made positions unless there was only one.
+
+**Fix, of the spaces.** Typing notes which type of text each use calls for, and the first use decides. The operand of a `CASE`, the items of an array and
+casts are noted in the syntax tree, as the plan no longer shows them. A connection keeps the result after `Describe`, which tells the client only `text`.
+A parameter that is used once, and not in those three places, is still bound as a quoted constant, which means the same there.
+
+**Fix, of `substring`.** Two texts are refused with 0A000, and a hint says how to pass positions. One integer among the two still makes both positions.
+The pattern form was not built: it needs PostgreSQL's rule for how much each of its three parts takes, which was not checked against our matcher.
+
+**Found on the way.** Both were wrong before, and are mended. A parameter that is first looked up in a subquery did not take the type of its column.
+The items of a cast to `bpchar[]` were texts, so `code = ANY (ARRAY['a ']::bpchar[])` found nothing.
+
+**Left.** A cast to `char(3)[]` is refused. A parameter that PostgreSQL infers as `name` or `varchar` is still bound as a quoted constant.
+
+**Test.** `tests/bugs/test_untyped_values.py`, through `PREPARE` and through the protocol, before and after `Describe`.
