@@ -16,6 +16,10 @@ The pattern form was not built: it needs PostgreSQL's rule for how much each of 
 **Found on the way.** Both were wrong before, and are mended. A parameter that is first looked up in a subquery did not take the type of its column.
 The items of a cast to `bpchar[]` were texts, so `code = ANY (ARRAY['a ']::bpchar[])` found nothing.
 
-**Left.** A cast to `char(3)[]` is refused. A parameter that PostgreSQL infers as `name` or `varchar` is still bound as a quoted constant.
+**Left.** A cast to `char(3)[]` is refused. A first use beside a `name`, alone in a subquery's select list, in a `UNION` or in `array_position` does not
+decide the type of text. Each has an expected failure.
+
+**A wrong guess.** At first a later use could make a parameter `text` if typing had learned nothing from the earlier ones. A comparison of 464 bindings of two uses
+with PostgreSQL and the earlier program showed one newly wrong: `$1 = ANY (SELECT code …)` before `v = $1`. Now only the very first use makes it `text`.
 
 **Test.** `tests/bugs/test_untyped_values.py`, through `PREPARE` and through the protocol, before and after `Describe`.

@@ -32,6 +32,9 @@ CONDITIONS = [
     "$1 IN (SELECT v FROM codes) AND c = $1",
     "($1, 1) IN (SELECT c, 1 FROM codes) AND v <> $1",
     "($1, 1) IN (SELECT v, 1 FROM codes) AND c = $1",
+    "$1 = ANY (SELECT c FROM codes) AND v = $1",
+    "nullif(v, $1) IS NULL AND c = $1",
+    "('{}'::jsonb ->> $1) IS NULL AND c = $1",
     "$1 = ANY (ARRAY[c]) AND v <> $1",
     "c = ANY (ARRAY[$1])",
     "c <> ALL (ARRAY[$1, 'z'])",
@@ -86,6 +89,23 @@ def test_a_cast_to_an_array_of_bpchar_has_items_of_that_type(agree, array):
     items = f"{array}::bpchar[]"
     agree(f"""SELECT c = ANY ({items}), v <> ALL ({items}), ({items})[1] || '|',
         cardinality({items}) FROM codes ORDER BY c""")
+
+
+@known_issue(
+    "a few first uses do not decide which type of text a parameter is beside a char(n)",
+    fails_with="AssertionError",
+)
+@pytest.mark.parametrize(
+    "condition, value",
+    [
+        ("'a'::name = $1 OR c = $1", "a "),
+        ("(SELECT $1) = c OR c = $1", "a "),
+        ("array_position(ARRAY[c], $1) = 1 AND v = $1", "a"),
+        ("c IN (SELECT $1 UNION SELECT c FROM codes) AND v = $1", "a"),
+    ],
+)
+def test_any_first_use_decides_the_type_of_text(agree, condition, value):
+    agree(f"PREPARE asked AS SELECT v FROM codes WHERE {condition}; EXECUTE asked ('{value}')")
 
 
 @known_issue("array_cat of two untyped parameters is refused", fails_with="AssertionError.*42883")

@@ -18,7 +18,7 @@ use super::text_types::type_of;
 use super::type_of_constant;
 use super::unify::common_type;
 use crate::functions::{
-    MULTIPLY, ROW, TEXT, TO_CHARACTER, is_bytea, is_fraction, is_number, plain_numeric,
+    MULTIPLY, ROW, TEXT, TO_CHARACTER, is_bytea, is_fraction, is_number, item_type, plain_numeric,
     provisional_type,
 };
 use crate::sql_type::{BaseType, SqlType};
@@ -99,6 +99,9 @@ impl ParameterTypes {
         if call.func == *TO_CHARACTER {
             self.note_text(call.args.first(), BaseType::Char);
             self.demand(call.args.first(), &TEXT);
+        }
+        if let ("nullif", [left, right]) = (call.name(), &call.args[..]) {
+            self.note_compared(left, right, schema);
         }
         match (call.name(), &call.args[..]) {
             (_, [left, right]) if call.func == *MULTIPLY => {
@@ -186,6 +189,12 @@ impl ParameterTypes {
                 }
                 value => self.look_up(value, column),
             }
+        }
+        if let Expr::SetComparison(test) = typed
+            && let Some(column) = test.subquery.subquery.schema().fields().first()
+            && column.data_type().is_string()
+        {
+            self.look_up(&test.expr, column);
         }
         let _ = typed.apply(|part| {
             if let Expr::Cast(cast) = part
@@ -297,8 +306,9 @@ impl ParameterTypes {
 
     /// Functions and operators take `text`, except those of arrays, which take the items' type.
     fn note_arguments(&mut self, arguments: &[&Expr], schema: &DFSchema) {
-        let is_nested = |it: &&Expr| self.known_type(it, schema).is_some_and(|it| it.is_nested());
-        if arguments.iter().any(|it| name_of(it).is_some()) && !arguments.iter().any(is_nested) {
+        let is_array =
+            |it: &&Expr| self.known_type(it, schema).is_some_and(|it| item_type(&it).is_some());
+        if arguments.iter().any(|it| name_of(it).is_some()) && !arguments.iter().any(is_array) {
             self.note_text(arguments.iter().copied(), BaseType::Text);
         }
     }

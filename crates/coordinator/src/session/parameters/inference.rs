@@ -257,11 +257,15 @@ fn settle(
     {
         let text_type = |it: &Use| it.text_type.or(found.text_types.get(&it.name).copied());
         let first = computed.iter().find(|it| text_type(it).is_some() || demanded(it).is_some());
+        // An earlier use that typing cannot read may have made it a `char(n)`.
+        let is_certain = computed.first().is_some_and(|it| text_type(it).is_some());
         let is_text = SqlType::held_as(&own).base == BaseType::Text;
         parameter.text_type = first.filter(|_| is_text).and_then(|first| match text_type(first)? {
             BaseType::Char => Some(BaseType::Char),
             // A quoted constant is read the same, unless another use or the syntax misleads it.
-            BaseType::Text if uses.len() > 1 || first.text_type.is_some() => Some(BaseType::Text),
+            BaseType::Text if is_certain && (uses.len() > 1 || first.text_type.is_some()) => {
+                Some(BaseType::Text)
+            }
             _ => None,
         });
         parameter.data_type = Some(own);
