@@ -7,6 +7,7 @@ Each part is warmed up, and every answer is checked. It prints a line of seconds
 
 import argparse
 import contextlib
+import functools
 import tempfile
 import time
 from collections.abc import Iterator
@@ -27,16 +28,23 @@ _HOT_KEY = """SELECT count(*), max(a.l_comment || b.l_comment || b.l_shipinstruc
     FROM (SELECT *, l_orderkey * 8 + l_linenumber AS id FROM lineitem) a
     FULL JOIN (SELECT *, 9 AS id FROM lineitem) b ON a.id = b.id + b.l_orderkey / 1000000000"""
 _DIGEST = "SELECT count(*), sum(l_extendedprice), max(l_comment) FROM {}"
+_SALES = """SELECT o_orderkey AS id, o_custkey % 5 AS dept,
+    CASE WHEN o_orderkey % 10 > 0 THEN o_totalprice END AS price FROM orders"""
+_DISTINCTS = """SELECT count(DISTINCT n), count(DISTINCT md5(n::text)), sum(DISTINCT n),
+    approx_distinct(i % 2), count(*) FROM (SELECT i,
+    CASE WHEN i % 7 > 0 THEN i * 7919 % 1000003 END AS n FROM generate_series(1, 150000) s(i)) t"""
 
 Times = Iterator[tuple[str, float]]
 
 
 @contextlib.contextmanager
-def loaded(suite: str, scale: float, out: Path, memory: str = "4GiB") -> Iterator[Database]:
+def loaded(
+    suite: str, scale: float, out: Path, memory: str = "4GiB", workers: int = 4, slots: int = 3
+) -> Iterator[Database]:
     data = datasets.dataset(suite, scale)
     with (
         tempfile.TemporaryDirectory(prefix="pivotwell-bench-") as scratch,
-        Cluster(Path(scratch), [data.folder, out], 4, 3, memory) as cluster,
+        Cluster(Path(scratch), [data.folder, out], workers, slots, memory) as cluster,
         Database(cluster, data, 12) as database,
     ):
         yield database
@@ -51,6 +59,12 @@ def timed(database: Database, sql: str) -> float:
     started = time.perf_counter()
     database.client.execute(sql)
     return time.perf_counter() - started
+
+
+def on_both(database: Database, sql: str) -> float:
+    """Runs a statement on the oracle too, and returns the cluster's seconds."""
+    database.oracle.db.execute(sql)
+    return timed(database, sql)
 
 
 def tpch(scale: float, out: Path) -> Times:
@@ -69,10 +83,7 @@ def tpch(scale: float, out: Path) -> Times:
 
 def short(scale: float, out: Path) -> Times:
     with loaded("tpch", scale, out) as database:
-
-        def everywhere(sql: str) -> float:
-            database.oracle.db.execute(sql)
-            return timed(database, sql)
+        everywhere = functools.partial(on_both, database)
 
         def total(queries: list[str]) -> float:
             for sql in queries:
@@ -106,8 +117,60 @@ def spill(scale: float, out: Path) -> Times:
         yield "spilling_join", runs[1].seconds
 
 
+def catalog(scale: float, out: Path) -> Times:
+    """Creates tables and drops them again."""
+    with loaded("tpch", scale, out) as database:
+        seconds = []
+        for n in range(_SHORT // 2 + 1):
+            created = on_both(database, f"CREATE TABLE made_{n} (n bigint)")
+            database.check(f"SELECT count(*) FROM made_{n}")
+            seconds.append(created + on_both(database, f"DROP TABLE made_{n}"))
+        yield "ddl", sum(seconds[1:])
+
+
+def hiding(scale: float, out: Path) -> Times:
+    """Lookups by a user who may read only the view. With `=`, the view is computed whole."""
+    with loaded("tpch", scale, out) as database:
+        on_both(database, f"CREATE TABLE sales AS {_SALES} ORDER BY id")
+        on_both(database, "CREATE TABLE chosen AS SELECT 1 AS dept")
+        ids = database.oracle.db.execute("SELECT id FROM sales WHERE dept = 1 ORDER BY id LIMIT 21")
+        lookups = [f"SELECT price FROM shown WHERE id = {id}" for (id,) in ids.fetchall()]
+        database.client.execute("CREATE USER analyst SUPERUSER PASSWORD 'benchmark'")
+        database.client.execute("CREATE USER reader PASSWORD 'benchmark'")
+        with database.cluster.connect(
+            user="reader", password="benchmark", prepare_threshold=None
+        ) as reader:
+            for name, test in (("hiding_view_equals", "="), ("hiding_view_in", "IN")):
+                view = f"SELECT * FROM sales WHERE dept {test} (SELECT dept FROM chosen)"
+                on_both(database, f"CREATE VIEW shown AS {view}")
+                database.client.execute("GRANT SELECT ON shown TO reader")
+                seconds = []
+                for sql in lookups:
+                    expected, started = database.expect(sql), time.perf_counter()
+                    rows = reader.execute(sql).fetchall()
+                    seconds.append(time.perf_counter() - started)
+                    expected.check(rows)
+                yield name, sum(seconds[1:])
+                on_both(database, "DROP VIEW shown")
+
+
+def decimals(scale: float, out: Path) -> Times:
+    """Sends up to 300,000 decimals to the client."""
+    with loaded("tpch", scale, out) as database:
+        on_both(database, f"CREATE TABLE sales AS {_SALES} WHERE o_orderkey <= 1200000")
+        yield "send_price", warm(database, "SELECT price FROM sales")
+        yield "send_coalesce", warm(database, "SELECT coalesce(price, 0) FROM sales")
+
+
+def distincts(scale: float, out: Path) -> Times:
+    with loaded("tpch", scale, out, "192MiB", workers=1, slots=2) as database:
+        database.oracle.db.execute("CREATE MACRO approx_distinct(x) AS count(DISTINCT x)")
+        yield "distincts", warm(database, _DISTINCTS)
+
+
 def main() -> None:
-    parts = {part.__name__: part for part in (tpch, short, freight, spill)}
+    every = (tpch, short, freight, spill, catalog, hiding, decimals, distincts)
+    parts = {part.__name__: part for part in every}
     parser = argparse.ArgumentParser("python -m benchmarks.fix_costs", description=__doc__)
     parser.add_argument("--scale", type=float, default=1)
     parser.add_argument("--parts", nargs="+", choices=parts, default=list(parts))
