@@ -25,6 +25,8 @@ _PATIENCE_SECONDS = 60
 _SLOWED_TURN_SECONDS = 0.01
 #: With `postgres`, every cluster that is not told otherwise gets a server for its catalog.
 _CATALOG = os.environ.get("PIVOTWELL_TEST_CATALOG", "sqlite")
+#: If set, every cluster has a gateway, and its `sql` address is the gateway's.
+_THROUGH_GATEWAY = bool(os.environ.get("PIVOTWELL_TEST_GATEWAY"))
 
 
 def wait_until(condition: Callable[[], object], what: str, seconds: float = _PATIENCE_SECONDS):
@@ -48,6 +50,11 @@ def _move_sqlite(source: Path, target: Path) -> None:
     target.mkdir(exist_ok=True)
     for path in source.glob("catalog.db*"):
         path.rename(target / path.name)
+
+
+def processor_seconds_of(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 def parent_of(pid: int) -> int:
@@ -139,8 +146,7 @@ class Node:
 
     @property
     def processor_seconds(self) -> float:
-        fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
-        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+        return processor_seconds_of(self.pid)
 
     @property
     def sandboxes(self) -> list[int]:
@@ -187,6 +193,7 @@ class Cluster:
         disk: str | None = None,
         environment: dict[str, str] | None = None,
         coordinators: int = 1,
+        gateways: int = 0,
         catalog: str = _CATALOG,
         flags: Iterable[str] = (),
         program: Path | str = paths.PROGRAM,
@@ -199,6 +206,8 @@ class Cluster:
         self._command += ["--workers", str(workers), "--worker-slots", str(slots)]
         self._command += ["--worker-memory", memory] + (["--worker-disk", disk] if disk else [])
         self._command += ["--coordinators", str(coordinators), *flags]
+        if gateways := gateways or int(_THROUGH_GATEWAY and program == paths.PROGRAM):
+            self._command += ["--gateways", str(gateways)]
         self.postgres = Postgres() if catalog == "postgres" else None
         if self.postgres:
             self._command += ["--catalog", self.postgres.url]
@@ -235,6 +244,8 @@ class Cluster:
             node.doors = {door: n[door] for door in described if door in n}
             self.nodes.append(node)
         self.addresses = described
+        if _THROUGH_GATEWAY:
+            described["sql"] = described.get("gateway", described["sql"])
 
     def stop(self) -> None:
         for process in self._processes:
@@ -303,6 +314,10 @@ class Cluster:
     @property
     def coordinators(self) -> list[Node]:
         return [node for node in self.nodes if node.role == "coordinator"]
+
+    @property
+    def gateways(self) -> list[Node]:
+        return [node for node in self.nodes if node.role == "gateway"]
 
     def active_workers(self, coordinator: Node | None = None) -> int | None:
         """As its `/health` counts them, if it answers."""

@@ -208,6 +208,14 @@ def test_a_value_that_explodes_fails_only_its_query(large, sql):
         large.expect(FITTING["groups"]).check(bystander.result().rows)
 
 
+@pytest.mark.parametrize("rest", ["", "GROUP BY v % 2"])
+def test_a_list_is_collected_from_very_many_small_batches(large, rest):
+    """The wide constant leaves a batch one row. Visiting all earlier ones for each took minutes."""
+    rows = "generate_series(1, 100000) g(v) WHERE v::text <> repeat('x', 1000000)"
+    sql = f"SELECT sum(n) FROM (SELECT cardinality(array_agg(v)) AS n FROM {rows} {rest}) t"
+    assert large.client.run(sql).rows == [(100_000,)]
+
+
 def test_a_stored_value_larger_than_the_budget(large, tmp_path):
     file = tmp_path / "huge.parquet"
     pq.write_table(pa.table({"id": [1], "body": ["x" * (300 * MIB)]}), file)

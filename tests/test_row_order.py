@@ -120,5 +120,8 @@ def test_a_limit_ends_an_endless_recursion_that_is_joined(ours, seed):
     strict=False,
     fails_with="AssertionError",
 )
-def test_a_long_series_reaches_the_client_in_order(agree):
-    agree("SELECT * FROM generate_series(1, 1200000)")
+def test_a_long_series_reaches_the_client_in_order(ours):
+    rows = outcome(ours, "SELECT * FROM generate_series(1, 1200000)")
+    # Compared apart from the assertion, since pytest can take minutes to show how they differ.
+    is_in_order = rows == [(n,) for n in range(1, 1_200_001)]
+    assert is_in_order

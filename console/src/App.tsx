@@ -24,7 +24,10 @@ export function App() {
       <TopBar overview={overview} reachable={!error} />
       <Switch>
         <Route path="/" component={QueriesPage} />
-        <Route path="/queries/:id">{({ id }) => <QueryPage key={id} id={Number(id)} />}</Route>
+        <Route path="/queries" component={QueriesPage} />
+        <Route path="/queries/:id">
+          {({ id }) => <QueryPage key={id} id={Number(id.replace(/^q/, ""))} />}
+        </Route>
         <Route path="/editor" component={EditorPage} />
         <Route path="/workers" component={WorkersPage} />
         <Route path="/tables" component={TablesPage} />
@@ -43,8 +46,9 @@ function TopBar({ overview, reachable }: { overview: Overview; reachable: boolea
     mutationFn: () => post("logout"),
     onSuccess: announceLogout,
   });
-  const { workers_active: active, workers_silent: silent } = overview;
-  const health = !reachable || active === 0 ? "bad" : silent > 0 ? "warn" : "good";
+  const active = overview.workers_active;
+  const troubles = Object.entries(overview.workers_in_trouble);
+  const health = !reachable || active === 0 ? "bad" : troubles.length > 0 ? "warn" : "good";
   return (
     <header className="top">
       <Link href="/" className="brand" title={`Version ${overview.version}`}>
@@ -60,7 +64,7 @@ function TopBar({ overview, reachable }: { overview: Overview; reachable: boolea
       </nav>
       <Link href="/workers" className={`health ${health}`}>
         {reachable ? plural(active, "worker") : "The coordinator cannot be reached"}
-        {reachable && silent > 0 && `, ${exact(silent)} silent`}
+        {reachable && troubles.map(([state, count]) => `, ${exact(count)} ${state}`)}
       </Link>
       {!overview.open && (
         <>

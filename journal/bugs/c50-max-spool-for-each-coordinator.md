@@ -1,4 +1,4 @@
-# c50: each coordinator counts a user's `max_spool` by itself (open)
+# c50: each coordinator counts a user's `max_spool` by itself
 
 **How it shows.** A user whose open queries fill `max_spool` is refused another at that coordinator, and gets it at a second.
 
@@ -6,6 +6,7 @@
 
 **Cause.** The coordinators' news has a user's other counts, and not this one.
 
-**Tried.** Nothing. It was left since the limit guards one coordinator's disk, which it does.
+**Fix.** The news has each user's results and constants. Results at another coordinator count only if they are
+fewer, so the one that holds most ends some, and not all at once.
 
-**Test.** `test_c50_…` in `tests/bugs/test_remainders.py`, which is expected to fail.
+**Test.** `test_c50_…` in `tests/bugs/test_remainders.py`.

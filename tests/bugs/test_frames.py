@@ -72,6 +72,16 @@ def test_q17_no_offset_of_a_range_reaches_the_nulls(servers, key, order):
     agree(servers, key, [f"sum(v) {window}" for window in windows])
 
 
+def test_many_frames_over_wide_spilled_rows_do_not_run_out_of_memory(servers):
+    ours, _ = servers
+    windows = [f"OVER (ORDER BY k RANGE {frame})" for frame in frames(KEYS["timestamp"][1:])]
+    calls = [f"{call}(v) {window}" for window in windows for call in ("sum", "count", "bit_xor")]
+    agree(servers, "timestamp", calls)
+    latest = "SELECT max(query_id) FROM system.queries WHERE sql LIKE 'SELECT i, ascii%'"
+    reasons = f"SELECT reason FROM system.query_discards WHERE query_id = ({latest})"
+    assert ours.execute(reasons).fetchall() == []
+
+
 @pytest.mark.parametrize(
     "call",
     [

@@ -247,9 +247,6 @@ def test_c49_a_subquery_unnests_a_long_array_about_as_quickly_as_a_join(small):
     assert seconds(f"SELECT (SELECT sum(u) FROM unnest(a) u) FROM {rows}") < 10 * joined
 
 
-@known_issue(
-    "each coordinator counts a user's max_spool by itself", fails_with=r"assert \[\] == '53400'"
-)
 def test_c50_max_spool_is_that_of_the_cluster(tmp_path):
     """It also bounds the constants of open queries. Two of these fit, as at one coordinator."""
     endless = (
@@ -326,11 +323,6 @@ def test_p51_random_rows_outlive_a_long_pause_of_the_only_coordinator(tmp_path):
 
 
 @pytest.mark.long
-@known_issue(
-    "a COMMIT that is cut off from all workers for long can say that it lost a file",
-    fails_with="AssertionError: .*the write has lost every copy",
-    strict=False,
-)
 def test_p52_a_commit_that_is_cut_off_from_all_workers_has_lost_no_file(tmp_path):
     """The workers are back during its second wait. To fail for the lack of them would do too."""
     with (

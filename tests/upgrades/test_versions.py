@@ -1,6 +1,7 @@
 """What a released version stored gives the same answers in this one."""
 
 import contextlib
+import shutil
 from pathlib import Path
 
 import pytest
@@ -30,6 +31,7 @@ CHANGED_SINCE = {
     "2a11e0a": CHANGED
     | {'SELECT * FROM "of char(4)"': lambda then: replaced(then, {"ab": "ab  "})},
 }
+WITHOUT_REPLICAS = {"0e7f972", "2a11e0a"}
 
 
 def replaced(rows: list, values: dict) -> list:
@@ -37,8 +39,12 @@ def replaced(rows: list, values: dict) -> list:
 
 
 @contextlib.contextmanager
-def upgraded(version: str, folder: Path, catalog: str):
+def upgraded(version: str, folder: Path, catalog: str, from_backup: bool = False):
     answers = unpack(version, folder)
+    if from_backup:
+        for lost in [*folder.glob("cluster/catalog.db*"), *folder.glob("cluster/coord*/stamp")]:
+            lost.unlink()
+        shutil.copy(folder / "backup.db", folder / "cluster/catalog.db")
     with contextlib.ExitStack() as stack:
         stack.push(cluster := cluster_in(folder, catalog=catalog))
         if cluster.postgres:
@@ -78,4 +84,14 @@ def test_a_backup_from_before_the_upgrade_is_enough_to_recover_from(tmp_path, ve
         lose_catalog(cluster, tmp_path / "backup.db")
         assert ask(cluster, "root", RECOVER).get("rows") == []
         assert ask(cluster, "root", "SELECT * FROM after_the_upgrade").get("rows") == [["1"]]
+        assert differences(cluster, version, answers["questions"]) == {}
+
+
+@on_each_catalog
+@pytest.mark.parametrize("version", sorted({*VERSIONS} - WITHOUT_REPLICAS))
+def test_a_catalog_that_was_lost_before_the_upgrade_is_recovered_from_the_old_replicas(
+    tmp_path, version, catalog
+):
+    with upgraded(version, tmp_path, catalog, from_backup=True) as (cluster, answers):
+        assert ask(cluster, "root", RECOVER).get("rows") == []
         assert differences(cluster, version, answers["questions"]) == {}

@@ -23,7 +23,11 @@ async function request(path: string, init?: RequestInit): Promise<Response> {
   return response;
 }
 
-export const get = async <T>(path: string): Promise<T> => (await request(path)).json();
+/** A paused coordinator accepts connections, and only a time limit shows that it is away. */
+const LONGEST_READ_MS = 8000;
+
+export const get = async <T>(path: string): Promise<T> =>
+  (await request(path, { signal: AbortSignal.timeout(LONGEST_READ_MS) })).json();
 
 export const post = (path: string, body: object = {}, signal?: AbortSignal) =>
   request(path, {

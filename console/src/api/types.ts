@@ -10,7 +10,8 @@ export interface Overview {
   open: boolean;
   version: string;
   workers_active: number;
-  workers_silent: number;
+  /** How many are in each state that needs an operator. */
+  workers_in_trouble: Record<string, number>;
 }
 
 export type QueryState = "queued" | "running" | "finished" | "failed" | "cancelled";

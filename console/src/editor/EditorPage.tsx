@@ -2,15 +2,15 @@ import type { EditorView } from "@codemirror/view";
 import { useEffect, useEffectEvent, useRef, useState } from "react";
 import { Answer } from "./Answer";
 import { chosenText, createEditor, pointAt, teachSchema } from "./codemirror";
-import { namespaceOf, SchemaTree, useSchema } from "./Schema";
-import { useScript } from "./useScript";
+import { columnsOf, namespaceOf, SchemaTree, useSchema } from "./Schema";
+import { cancel, run, useScript } from "./useScript";
 
 const SHORTCUT = navigator.userAgent.includes("Mac") ? "⌘ Enter" : "Ctrl Enter";
 
 export function EditorPage() {
   const host = useRef<HTMLDivElement>(null);
   const [view, setView] = useState<EditorView>();
-  const { script, run, cancel } = useScript();
+  const script = useScript();
   const tables = useSchema();
 
   async function runChosen() {
@@ -31,7 +31,10 @@ export function EditorPage() {
     view.focus();
     return () => view.destroy();
   }, []);
-  useEffect(() => view && teachSchema(view, namespaceOf(tables)), [view, tables]);
+  useEffect(
+    () => view && teachSchema(view, namespaceOf(tables), columnsOf(tables)),
+    [view, tables],
+  );
 
   const insert = (name: string) => {
     view?.dispatch(view.state.replaceSelection(name));

@@ -8,6 +8,19 @@ export const loadDraft = () => sessionStorage.getItem(KEY) ?? FIRST;
 
 export const saveDraft = (sql: string) => sessionStorage.setItem(KEY, sql);
 
+let offered: string | undefined;
+
+/** Has the next editor replace the draft, in a way that can be undone. */
+export function offerDraft(sql: string) {
+  offered = sql;
+}
+
+export function takeOffer(): string | undefined {
+  const sql = offered;
+  offered = undefined;
+  return sql;
+}
+
 export const forgetDraft = () => sessionStorage.removeItem(KEY);
 
 /** Deletes the draft, unless it is that of `account`. */

@@ -1,4 +1,4 @@
-import { useEffect, useRef, useState } from "react";
+import { useSyncExternalStore } from "react";
 import { problemOf, runScript } from "../api/client";
 import { cache } from "../api/hooks";
 import type { Column, Problem, Row } from "../api/types";
@@ -27,37 +27,44 @@ const STARTED: Script = {
   truncated: false,
 };
 
-/** Runs one script at a time: `run` does nothing until the last has ended. Leaving the page cancels it. */
-export function useScript() {
-  const [script, setScript] = useState<Script>();
-  const current = useRef<AbortController>(undefined);
-  const cancel = () => current.current?.abort();
-  useEffect(() => () => current.current?.abort(), []);
+// The script belongs to the tab, so it goes on and keeps its rows while other pages are shown.
+let script: Script | undefined;
+let current: AbortController | undefined;
+const watchers = new Set<() => void>();
 
-  async function run(sql: string): Promise<Problem | undefined> {
-    if (current.current) return;
-    const [control, began] = [new AbortController(), performance.now()];
-    current.current = control;
-    let state = STARTED;
-    const update = (change: Partial<Script>) => {
-      state = { ...state, ...change, seconds: (performance.now() - began) / 1000 };
-      setScript(state);
-    };
-    update({});
-    try {
-      for await (const it of runScript(sql, MOST_ROWS, control.signal)) {
-        if (it.event === "columns")
-          update({ columns: it.columns, query: it.query, rows: [], truncated: false });
-        else if (it.event === "rows") update({ rows: [...state.rows, ...it.rows] });
-        else update({ tags: [...state.tags, it.tag], truncated: state.truncated || it.truncated });
-      }
-    } catch (error) {
-      update({ problem: control.signal.aborted ? { message: "Cancelled." } : problemOf(error) });
+function watch(watcher: () => void) {
+  watchers.add(watcher);
+  return () => watchers.delete(watcher);
+}
+
+export const useScript = () => useSyncExternalStore(watch, () => script);
+
+export const cancel = () => current?.abort();
+
+/** Runs one script at a time: it does nothing until the last has ended. */
+export async function run(sql: string): Promise<Problem | undefined> {
+  if (current) return;
+  const [control, began] = [new AbortController(), performance.now()];
+  current = control;
+  let state = STARTED;
+  const update = (change: Partial<Script>) => {
+    state = { ...state, ...change, seconds: (performance.now() - began) / 1000 };
+    script = state;
+    for (const watcher of watchers) watcher();
+  };
+  update({});
+  try {
+    for await (const it of runScript(sql, MOST_ROWS, control.signal)) {
+      if (it.event === "columns")
+        update({ columns: it.columns, query: it.query, rows: [], truncated: false });
+      else if (it.event === "rows") update({ rows: [...state.rows, ...it.rows] });
+      else update({ tags: [...state.tags, it.tag], truncated: state.truncated || it.truncated });
     }
-    current.current = undefined;
-    update({ running: false });
-    cache.invalidateQueries();
-    return state.problem;
+  } catch (error) {
+    update({ problem: control.signal.aborted ? { message: "Cancelled." } : problemOf(error) });
   }
-  return { script, run, cancel };
+  current = undefined;
+  update({ running: false });
+  cache.invalidateQueries();
+  return state.problem;
 }

@@ -1,7 +1,7 @@
 import { memo, useDeferredValue, useState } from "react";
 import { Link, useSearchParams } from "wouter";
 import { problemOf } from "../api/client";
-import { isActive, useQueryList } from "../api/hooks";
+import { isActive, useQueryDetail, useQueryList } from "../api/hooks";
 import type { Query } from "../api/types";
 import { bytes, count, duration, exact, moment, plural } from "../format";
 import { Choice, Search } from "../parts/Controls";
@@ -34,7 +34,7 @@ export function QueriesPage() {
             `${exact(inState("running"))} running, ${exact(inState("queued"))} queued`}
         </span>
         <Search
-          what="Search SQL, user or application"
+          what="Search SQL, user, application or id"
           value={search}
           onChange={(search) => change({ search })}
         />
@@ -87,12 +87,21 @@ function QueryTable({ queries }: { queries: Query[] }) {
         </tr>
       </thead>
       <tbody>
-        {shown.map((query) => (
-          <QueryRow key={query.id} query={query} />
-        ))}
+        {shown.map((query) =>
+          latest.has(query.id) || !isActive(query) ? (
+            <QueryRow key={query.id} query={query} />
+          ) : (
+            <HeldRow key={query.id} query={query} />
+          ),
+        )}
       </tbody>
     </table>
   );
+}
+
+/** A row that only the pointer keeps in the list, which no longer tells how its query ended. */
+function HeldRow({ query }: { query: Query }) {
+  return <QueryRow query={useQueryDetail(query.id).data?.query ?? query} />;
 }
 
 const QueryRow = memo(({ query }: { query: Query }) => (

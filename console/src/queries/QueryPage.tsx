@@ -2,7 +2,7 @@ import { useLocation } from "wouter";
 import { problemOf } from "../api/client";
 import { useQueryDetail } from "../api/hooks";
 import type { Query } from "../api/types";
-import { saveDraft } from "../editor/draft";
+import { offerDraft } from "../editor/draft";
 import { bytes, duration, exact, moment } from "../format";
 import { Figures } from "../parts/Controls";
 import { ProblemNote } from "../parts/Notes";
@@ -55,7 +55,7 @@ export function QueryPage({ id }: { id: number }) {
 function Heading({ query }: { query: Query }) {
   const [, navigate] = useLocation();
   const edit = () => {
-    saveDraft(query.sql);
+    offerDraft(query.sql);
     navigate("/editor");
   };
   return (

@@ -5,6 +5,7 @@
 //! - Each is fenced. Unless the query's row still has the owner's epoch, nothing of it is written.
 //! - While the database is away they wait, and are tried again. That is safe even after a commit
 //!   whose outcome is unknown, because a change that is made twice changes nothing.
+//! - A second thread waits for SQLite's disk, so that no query's beginning waits for another's end.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, mpsc};
@@ -62,13 +63,21 @@ struct Writer {
     /// The terms in which a save has failed for good. A later save would leave a gap.
     broken: HashSet<Term>,
     denials: Denials,
+    answers: mpsc::Sender<Vec<Answer>>,
 }
+
+/// A change that has been written or refused.
+type Answer = (Pending, Result<()>);
 
 impl Recorder {
     pub fn start(database: Database) -> Result<Self> {
         let (sender, pending) = mpsc::channel();
         let denials = Denials::default();
-        let mut writer = Writer { database, broken: HashSet::new(), denials: denials.clone() };
+        let ((answers, written), disk) = (mpsc::channel(), database.clone());
+        let syncing = std::thread::Builder::new().name("recorder-sync".into());
+        syncing.spawn(move || answer_when_durable(&disk, &written)).map_err(Error::internal)?;
+        let mut writer =
+            Writer { database, broken: HashSet::new(), denials: denials.clone(), answers };
         let write = move || {
             while let Ok(first) = pending.recv() {
                 let others = pending.try_iter().take(LARGEST_BATCH);
@@ -111,20 +120,18 @@ impl Writer {
         let after_gap = |it: &mut Pending| {
             matches!(it.change, QueryChange::Save(_)) && self.broken.contains(&it.term)
         };
-        for refused in batch.extract_if(.., after_gap) {
-            (refused.done)(Err(Error::internal("an earlier part of the query's record was lost")));
-        }
+        let gap = || Err(Error::internal("an earlier part of the query's record was lost"));
+        self.answer(batch.extract_if(.., after_gap).map(|refused| (refused, gap())));
         match self.commit(&batch) {
-            Ok(fenced) => batch.into_iter().enumerate().for_each(|(place, pending)| {
-                if matches!(pending.change, QueryChange::End { .. }) {
-                    self.broken.remove(&pending.term);
+            Ok(fenced) => {
+                for ended in batch.iter().filter(|it| matches!(it.change, QueryChange::End { .. }))
+                {
+                    self.broken.remove(&ended.term);
                 }
-                (pending.done)(if fenced.contains(&place) {
-                    Err(Error::taken_over())
-                } else {
-                    Ok(())
-                });
-            }),
+                let outcome =
+                    |at| if fenced.contains(&at) { Err(Error::taken_over()) } else { Ok(()) };
+                self.answer(batch.into_iter().zip((0..).map(outcome)));
+            }
             // The fault may be one change's, and must not fail the others' queries.
             Err(_) if batch.len() > 1 => batch.into_iter().for_each(|one| self.write(vec![one])),
             Err(error) => batch.into_iter().for_each(|pending| {
@@ -132,8 +139,19 @@ impl Writer {
                 if matches!(pending.change, QueryChange::Save(_)) {
                     self.broken.insert(pending.term);
                 }
-                (pending.done)(Err(error.clone()));
+                self.answer([(pending, Err(error.clone()))]);
             }),
+        }
+    }
+
+    /// A beginning is answered at once. All else keeps its order, in which a query's saves are counted.
+    fn answer(&self, answers: impl IntoIterator<Item = Answer>) {
+        let (begun, others): (Vec<_>, Vec<_>) =
+            answers.into_iter().partition(|it| matches!(it.0.change, QueryChange::Begin { .. }));
+        begun.into_iter().for_each(|(pending, outcome)| (pending.done)(outcome));
+        if !others.is_empty() {
+            // That thread ends only when this sender is dropped.
+            let _ = self.answers.send(others);
         }
     }
 
@@ -145,21 +163,36 @@ impl Writer {
             let denials = (DENY.to_owned(), self.denials.lock().iter().map(denial).collect());
             statements(batch).into_iter().chain([denials, rollbacks(batch)]).collect()
         };
-        // No work is done under a plan version that a loss of power could take out of the log,
-        // and no client hears of an end that it could take out of the history.
-        let is_acted_on = |it: &Pending| match &it.change {
-            QueryChange::Save(save) => !save.pivots.is_empty(),
-            QueryChange::Published | QueryChange::RolledBack | QueryChange::End { .. } => true,
-            QueryChange::Begin { .. } | QueryChange::Queued(_) => false,
-        };
-        let durability =
-            if batch.iter().any(is_acted_on) { Durability::Now } else { Durability::Soon };
+        let syncs = !self.database.can_sync_later() && batch.iter().any(must_be_durable);
+        let durability = if syncs { Durability::Now } else { Durability::Soon };
         loop {
             match self.database.write_at_once(durability, statements) {
                 Err(error) if error.is_catalog_away() => std::thread::sleep(TIME_BETWEEN_TRIES),
                 outcome => return outcome.map(|changed| fenced(batch, &changed)),
             }
         }
+    }
+}
+
+/// No work is done under a plan version that a loss of power could take out of the log, and no client
+/// hears of an end that it could take out of the history.
+fn must_be_durable(pending: &Pending) -> bool {
+    match &pending.change {
+        QueryChange::Save(save) => !save.pivots.is_empty(),
+        QueryChange::Published | QueryChange::RolledBack | QueryChange::End { .. } => true,
+        QueryChange::Begin { .. } | QueryChange::Queued(_) => false,
+    }
+}
+
+/// One sync serves all that has been written while the last one ran.
+fn answer_when_durable(database: &Database, written: &mpsc::Receiver<Vec<Answer>>) {
+    while let Ok(mut answers) = written.recv() {
+        answers.extend(written.try_iter().flatten());
+        let needs_sync = answers.iter().any(|(pending, _)| must_be_durable(pending));
+        while needs_sync && database.sync_all().is_err() {
+            std::thread::sleep(TIME_BETWEEN_TRIES);
+        }
+        answers.into_iter().for_each(|(pending, outcome)| (pending.done)(outcome));
     }
 }
 

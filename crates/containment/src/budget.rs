@@ -129,13 +129,16 @@ pub fn enforce(lines: Lines) {
     if INSTALLED.load(Relaxed)
         && let Ok(statm) = File::open("/proc/self/statm")
     {
+        // A new process has run little code yet. More can come in while a large block is filled.
+        let code = code_addresses();
+        let expected_code = code.iter().map(Range::len).sum::<usize>().min(USUAL_CODE_BYTES);
         let watch = Watch {
             statm,
             // SAFETY: it only returns a number.
             page_bytes: unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize,
             lines,
-            code: code_addresses(),
-            file_bytes: AtomicUsize::new(0),
+            code,
+            file_bytes: AtomicUsize::new(expected_code),
             stride: AtomicUsize::new(0),
             resident: AtomicUsize::new(0),
             ceiling: AtomicUsize::new(lines.total),

@@ -15,8 +15,9 @@ use pivotwell_catalog::{Catalog, PATIENCE, User, UserChange, UserOptions, Users}
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 
 use crate::blocking::blocking;
-use crate::listener::{ListenerConfig, Peer, is_local};
 use parking_lot::Mutex;
+use pivotwell_listener::{ListenerConfig, Peer, is_local};
+use ring::hmac;
 pub use scram::{Binding, Exchange, Verifier};
 use throttle::Throttle;
 use tokio::time::Instant;
@@ -50,6 +51,8 @@ pub struct Admission {
     recoveries: u64,
     /// It changes with the password. `None` for one who has no account.
     token_key: Option<Vec<u8>>,
+    /// Signs the state of a session behind a gateway.
+    state_key: hmac::Key,
 }
 
 /// What a client must do to be let in under some name.
@@ -110,7 +113,7 @@ impl Logins {
             return Ok(());
         }
         let verifier = Some(Some(Verifier::stored_form(password)?));
-        let options = UserOptions { verifier, admin: Some(true) };
+        let options = UserOptions { verifier, admin: Some(true), can_log_in: Some(true) };
         let change = match present {
             Some(_) => UserChange::Alter { name, options },
             None => UserChange::Create { name, options },
@@ -149,11 +152,19 @@ impl Logins {
             let users = self.users_for_strangers().await?;
             if let Some(user) = users.named(&name).filter(|now| now.token_key == then.token_key) {
                 let token = token::issue(&name, Some(&user.token_key), chrono::Utc::now());
+                self.catalog.audit().note_login(
+                    (&user.identity()).into(),
+                    peer.ip.to_string(),
+                    true,
+                );
                 return Ok(Login { identity: user.identity(), token });
             }
         }
         // A name that is nobody's may be a password in the wrong field.
         tracing::warn!(peer = %peer.ip, user = user.map(|it| &it.name), "a login failed");
+        if let Some(user) = user {
+            self.catalog.audit().note_login((&user.identity()).into(), peer.ip.to_string(), false);
+        }
         let message = format!("password authentication failed for user \"{name}\"");
         Err(Error::new(SqlState::INVALID_PASSWORD, message))
     }
@@ -177,6 +188,13 @@ impl Logins {
             .ok_or_else(login_ended)
     }
 
+    /// A token that lasts longer than this one, if this one is still good.
+    pub fn renew(&self, token: &str) -> Option<String> {
+        let (users, now) = (self.latest()?, chrono::Utc::now());
+        let identity = token::redeem(&users, token, now)?;
+        Some(token::issue(&identity.name, token_key_of(&identity, &users).as_deref(), now))
+    }
+
     /// From now on no coordinator takes the token. The user's other tokens stay good.
     pub async fn log_out(&self, peer: Peer, token: &str) -> Result<()> {
         let (users, catalog) = (self.users_for(peer).await?, self.catalog.clone());
@@ -197,7 +215,16 @@ impl Logins {
     /// For someone who has just been let in.
     pub fn admission(&self, identity: &Identity) -> Admission {
         let token_key = self.latest().and_then(|users| token_key_of(identity, &users));
-        Admission { recoveries: self.catalog.recoveries(), token_key }
+        let secret = match (&token_key, identity.account) {
+            (Some(key), _) => key.clone(),
+            // Whoever has no account is an administrator, and gains nothing by forging a state.
+            (None, None) => Vec::new(),
+            (None, Some(_)) => rand::random::<[u8; 32]>().into(),
+        };
+        // Not the key of tokens, so that no state can pass for one.
+        let state_key =
+            hmac::Key::new(hmac::HMAC_SHA256, &[&secret, &b"session state"[..]].concat());
+        Admission { recoveries: self.catalog.recoveries(), token_key, state_key }
     }
 
     /// Fails if the catalog has been recovered since, and would not have let them in.
@@ -236,7 +263,11 @@ impl Logins {
         let (asked_at, catalog) = (Instant::now(), self.catalog.clone());
         let mut last = self.last_read.clone().lock_owned().await;
         if let Some(read) = last.as_ref().filter(|read| read.current_at > asked_at) {
-            return read.users.clone();
+            // Whoever made that read may not have noted it yet, and an admission needs it.
+            return read
+                .users
+                .clone()
+                .inspect(|it| _ = self.latest.lock().get_or_insert(it.clone()));
         }
         let reading = blocking(move || {
             let began = Instant::now();
@@ -257,6 +288,19 @@ impl Logins {
     }
 }
 
+impl Admission {
+    /// Appends a signature that any coordinator can check, until the user's password changes.
+    pub fn sign(&self, mut state: Vec<u8>) -> Vec<u8> {
+        state.extend_from_slice(hmac::sign(&self.state_key, &state).as_ref());
+        state
+    }
+
+    pub fn verify<'a>(&self, signed: &'a [u8]) -> Result<&'a [u8]> {
+        let (state, signature) = signed.split_last_chunk::<32>().ok_or_else(login_ended)?;
+        hmac::verify(&self.state_key, state, signature).map(|()| state).map_err(|_| login_ended())
+    }
+}
+
 impl Login {
     /// For those who came before the first user.
     pub fn without_account(identity: Identity) -> Self {
@@ -274,7 +318,7 @@ fn login_ended() -> Error {
 }
 
 fn verifier_of(user: &User) -> Option<Verifier> {
-    Verifier::parse(user.verifier.as_ref()?)
+    Verifier::parse(user.verifier.as_ref().filter(|_| user.can_log_in)?)
 }
 
 #[cfg(test)]

@@ -22,6 +22,7 @@ mod proof;
 mod reading;
 mod recovery;
 mod replica_changes;
+mod roster;
 mod rounds;
 mod writing;
 mod zones;
@@ -35,7 +36,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use pivotwell_catalog::{Catalog, Period, ReplicaRecord, SignOfLife, unproven};
 use pivotwell_protocol::{EpochId, QueryId, Result};
-use pivotwell_replication::{Activity, MOST_REPLICAS, Transfer};
+use pivotwell_replication::{Activity, Discrepancies, MOST_REPLICAS, Transfer};
 use pivotwell_transport::flight::Client;
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -43,7 +44,7 @@ use self::disk_registry::{DiskRegistry, Member};
 use self::local_record::LocalRecordFile;
 use self::proof::Finding;
 pub use self::proof::Proof;
-use self::reading::Listings;
+use self::reading::Snapshots;
 use self::writing::Unlisted;
 pub use self::writing::{Write, lost_file};
 use crate::blocking::blocking;
@@ -70,6 +71,7 @@ struct Shared {
     disk_registry: watch::Sender<DiskRegistry>,
     /// Held from a look at the workers until the disk registry shows it.
     looking: Mutex<()>,
+    roster: Mutex<roster::Roster>,
     local_record: LocalRecordFile,
     /// How many attempts at a proof have begun, and the number and outcome of the last that has ended.
     attempts: AtomicU64,
@@ -85,10 +87,11 @@ struct Shared {
     confirmed: Mutex<u64>,
     review_wanted: Notify,
     writes: Mutex<Writes>,
-    listings: Mutex<Listings>,
+    snapshots: Mutex<Snapshots>,
     /// Held from the making of a report until it is stored, so that none overtakes a later one.
     reporting: Mutex<()>,
     has_lease: AtomicBool,
+    discrepancies: Mutex<Discrepancies>,
     underway: Mutex<BTreeSet<Transfer>>,
     /// When each was last begun.
     salvaged: Mutex<BTreeMap<Transfer, Instant>>,
@@ -112,7 +115,7 @@ impl Storage {
         repair_after: Duration,
         cluster_workers: Option<usize>,
     ) -> Result<Self> {
-        let (writes, listings, reporting, has_lease, underway, round_wanted) = Default::default();
+        let (writes, snapshots, reporting, has_lease, underway, round_wanted) = Default::default();
         catalog.require_proof();
         let storage = Self(Arc::new(Shared {
             local_record: LocalRecordFile::open(dir, catalog.clone())?,
@@ -132,22 +135,19 @@ impl Storage {
             cluster_workers,
             disk_registry: watch::Sender::default(),
             looking: Mutex::default(),
+            roster: Mutex::default(),
             writes,
-            listings,
+            snapshots,
             reporting,
             has_lease,
+            discrepancies: Mutex::default(),
             underway,
             salvaged: Mutex::default(),
             signs_of_life: Mutex::default(),
             round_wanted,
         }));
         storage.begin_epoch()?;
-        let locating = storage.clone();
-        let locator = &storage.0.driver.file_locations.locator;
-        locator.get_or_init(|| Box::new(move |files| Box::pin(locating.clone().locate(files))));
-        let (disk_registry, writable) =
-            (storage.0.disk_registry.subscribe(), &storage.0.driver.file_locations.writable);
-        writable.get_or_init(|| Box::new(move || disk_registry.borrow().writable()));
+        storage.0.driver.file_locations.directory.get_or_init(|| Box::new(storage.clone()));
         tokio::spawn(storage.clone().keep_reporting());
         tokio::spawn(storage.clone().keep_proving());
         tokio::spawn(storage.clone().keep_replicas());
@@ -191,7 +191,6 @@ impl Storage {
         let _in_turn = self.0.reporting.lock();
         self.0.catalog.refresh()?;
         let (horizon, pinned) = self.pins()?;
-        self.publish_moves(&pinned)?;
         let (epoch, next_write, open) = {
             let writes = self.0.writes.lock();
             (writes.epoch, writes.next, writes.open.keys().copied().collect())

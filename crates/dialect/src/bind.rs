@@ -10,6 +10,7 @@
 //! - No table between an outer reference and its own has a column of the same qualified name, so later
 //!   passes can find its column by that name.
 
+mod as_of;
 mod draws;
 mod expr;
 mod from;
@@ -17,6 +18,7 @@ mod keys;
 mod kinds;
 mod output;
 mod pipe;
+mod reshape;
 mod scope;
 mod select;
 

@@ -4,7 +4,9 @@
 //! `IN`, `BETWEEN` and `LIKE` differently. Parentheses are nodes of their own, so the tree can be
 //! rotated into shape.
 
+mod as_of;
 mod constants;
+mod merge;
 mod steps;
 mod tokens;
 
@@ -20,6 +22,7 @@ use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
 use pivotwell_protocol::{Error, Result};
 use pivotwell_visit::VisitMut;
 
+pub use self::merge::DO_NOTHING;
 use self::steps::Counted;
 use self::tokens::{MATERIALIZED, UNLISTED, respell};
 pub use self::tokens::{tokenize, tokens_until_error};
@@ -45,11 +48,11 @@ pub fn parse_unlocated(sql: &str) -> Result<Vec<Statement>> {
 }
 
 fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
-    let mut tokens = respell(constants::join_constants(tokens)?)?;
+    let mut tokens = respell(constants::join_constants(merge::desugar(tokens)?)?)?;
     crate::sampling::respell_seeds(&mut tokens);
     let keywords = Keywords::of(&tokens);
     limits::check_types(&tokens)?;
-    let dialect = Counted::new(tokens.len());
+    let dialect = Counted::for_tokens(&tokens);
     let parser = DFParserBuilder::new(tokens).with_dialect(&dialect);
     let parsed = parser
         .with_recursion_limit(DEEPEST_NESTING)
@@ -83,6 +86,16 @@ pub fn standard_part(statement: &mut Statement) -> Option<&mut ast::Statement> {
         Statement::Explain(explain) => standard_part(&mut explain.statement),
         _ => None,
     }
+}
+
+/// The two parts of `WITH … INSERT`, or of `WITH …` before another statement that changes rows.
+pub fn change_after_with(statement: &ast::Statement) -> Option<(&ast::With, &ast::Statement)> {
+    use ast::SetExpr::{Delete, Insert, Merge, Update};
+    let ast::Statement::Query(query) = statement else { return None };
+    let (Insert(change) | Update(change) | Delete(change) | Merge(change)) = &*query.body else {
+        return None;
+    };
+    Some((query.with.as_ref()?, change))
 }
 
 pub fn take(expr: &mut Expr) -> Expr {

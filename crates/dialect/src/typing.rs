@@ -20,6 +20,7 @@ mod recursion;
 mod sets;
 mod shown;
 mod text;
+mod text_lists;
 mod text_types;
 mod time;
 mod unify;
@@ -55,7 +56,8 @@ use crate::algebra::{
     any_node, columns, contains, map_exprs, map_inputs, named, project, refresh, take,
 };
 use crate::functions::{
-    DIMENSIONS, NAMED_CAST, Number, PROVISIONAL, ROW, TEXT, TO_NUMERIC, TYPED, UNTYPED, failure,
+    DIMENSIONS, NAMED_CAST, Number, OF_ARRAY, PROVISIONAL, ROW, TEXT, TO_NUMERIC, TYPED, UNTYPED,
+    failure,
 };
 use crate::local_time::{is_instant, read_instants};
 use crate::simplify::Simplifier;
@@ -81,8 +83,14 @@ pub fn resolve(
 pub fn of_parameters(plan: LogicalPlan, simplifier: &Simplifier) -> ParameterTypes {
     let parameters = Some(ParameterTypes::default());
     let mut typing = Typing { parameters, ..Typing::new(simplifier) };
-    let _ = typing.plan(plan);
-    typing.parameters.unwrap_or_default().provisional()
+    let texts_can_differ = text_types::can_differ(&plan);
+    let is_complete = typing.plan(plan).is_ok();
+    let mut found = typing.parameters.unwrap_or_default().provisional();
+    found.is_complete = is_complete;
+    if texts_can_differ && !is_complete {
+        (found.texts_differ, found.reads_char) = (true, true);
+    }
+    found
 }
 
 /// The final type of an expression that reads no column and no subquery.
@@ -355,7 +363,7 @@ impl<'a> Typing<'a> {
             expr = parameters.look_into(expr, schema);
         }
         let typed = self.part(expr, schema).unwrap_or(lit(ScalarValue::Null));
-        self.parameters.iter_mut().for_each(|parameters| parameters.look_back_at(&typed));
+        self.parameters.iter_mut().for_each(|parameters| parameters.look_back_at(&typed, schema));
         typed
     }
 
@@ -449,7 +457,9 @@ impl<'a> Typing<'a> {
                     false => call.args.swap_remove(0),
                 }
             }
+            Expr::ScalarFunction(call) if call.func == *OF_ARRAY => Expr::ScalarFunction(call),
             mut other => {
+                text_lists::prepare(&mut other, schema)?;
                 if let Expr::WindowFunction(call) = &mut other
                     && matches!(call.fun.name(), "lag" | "lead" | "nth_value")
                 {

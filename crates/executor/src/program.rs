@@ -39,6 +39,7 @@ use pivotwell_visit::TreeNode;
 use serde::{Deserialize, Serialize};
 
 pub use self::enclosed::enclose;
+use crate::compile::changes::ChangeColumns;
 use crate::generator::Generated;
 
 #[derive(Clone, Debug, Default)]
@@ -82,6 +83,8 @@ pub struct Writing {
     pub schema: SchemaRef,
     /// The result's one column, which describes them.
     pub files: ColumnId,
+    /// Set if the rows are [changes](crate::compile::changes).
+    pub changes: Option<ChangeColumns>,
 }
 
 /// An expression, for another process.
@@ -229,6 +232,14 @@ impl Program {
         Ok(ExprId(self.exprs.len() as u32 - 1))
     }
 
+    /// For an [unread](Self::unread) program.
+    pub fn replace_expr(&mut self, id: ExprId, expr: &Expr) -> Result<()> {
+        let own = self.encoded.exprs.get_mut(id.index());
+        *own.ok_or_else(|| internal_datafusion_err!("no expression {id}"))? =
+            wire::encode_expr(expr)?;
+        Ok(())
+    }
+
     pub fn add_table(&mut self, table: Table) -> Result<TableId> {
         self.encoded.tables.push(wire::encode_table(&table)?);
         self.tables.push(table);
@@ -236,11 +247,21 @@ impl Program {
     }
 
     /// Returns the schema that the result has from now on.
-    pub fn write_to(&mut self, target: Target, schema: SchemaRef) -> Result<SchemaRef> {
-        let writing = Writing { target, schema, files: self.add_column(WRITTEN_FILE)? };
+    pub fn write_to(
+        &mut self,
+        target: Target,
+        schema: SchemaRef,
+        changes: Option<ChangeColumns>,
+    ) -> Result<SchemaRef> {
+        let writing = Writing { target, schema, changes, files: self.add_column(WRITTEN_FILE)? };
         self.encoded.writing = Some(wire::encode_writing(&writing)?);
         let files = self.writing.insert(writing).files;
         self.schema(&[files])
+    }
+
+    /// Whether it has a `TABLESAMPLE`. It can tell even if it is [unread](Self::unread).
+    pub fn takes_a_sample(&self) -> bool {
+        self.encoded.tables.iter().any(|table| matches!(table, wire::EncodedTable::Sampled(..)))
     }
 
     pub fn writing(&self) -> Option<&Writing> {

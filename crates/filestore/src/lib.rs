@@ -10,10 +10,12 @@
 //! a copy is deleted only when a coordinator says so.
 
 mod catalog_replica;
+mod copies;
 mod copying;
 mod folder;
 mod last_commit;
 mod reader;
+mod recent_reads;
 mod scrub;
 mod seal;
 mod service;
@@ -36,6 +38,8 @@ use tokio::runtime::Handle;
 
 use crate::folder::Folder;
 pub use crate::folder::stored_bytes;
+pub use crate::reader::QueryReader;
+use crate::recent_reads::RecentReads;
 pub use crate::throttle::Busy;
 use crate::throttle::Throttle;
 
@@ -54,11 +58,12 @@ struct Shared {
     network: Handle,
     throttle: Arc<Throttle>,
     unanswered: Mutex<HashMap<DiskId, Instant>>,
+    recent_reads: RecentReads,
 }
 
 impl FileStore {
     /// `dir` is the worker's folder. While the worker is busy, it repairs and checks no more than
-    /// `background_rate` a second.
+    /// `background_rate` a second. It keeps up to `cache_bytes` of what queries read from other workers.
     pub fn open(
         dir: &Path,
         worker: &str,
@@ -66,6 +71,7 @@ impl FileStore {
         peers: Client,
         network: Handle,
         background_rate: Bytes,
+        cache_bytes: usize,
     ) -> Result<Self> {
         let unusable = |cause: io::Error| {
             let message = format!("cannot keep tables in {}: {cause}", dir.display());
@@ -74,9 +80,15 @@ impl FileStore {
         let folder = Folder::open(dir, worker, budget).map_err(unusable)?;
         let throttle = Arc::new(Throttle::new(background_rate));
         let (run, unanswered) = (rand::random(), Mutex::default());
-        let shared = Arc::new(Shared { folder, run, peers, network, throttle, unanswered });
+        let recent_reads = RecentReads::new(cache_bytes);
+        let shared =
+            Arc::new(Shared { folder, run, peers, network, throttle, unanswered, recent_reads });
         scrub::start(Arc::downgrade(&shared)).map_err(unusable)?;
         Ok(Self(shared))
+    }
+
+    pub fn drop_cache(&self) {
+        self.0.recent_reads.clear();
     }
 
     pub fn mount(&self) -> Mount {

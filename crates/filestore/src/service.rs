@@ -25,7 +25,7 @@ impl FileService for FileStore {
             return stream::iter([last(Err(gone))]).boxed();
         }
         match request {
-            FileRequest::Read { id, checksum, range, urgency } => {
+            FileRequest::Read { id, checksum, range, urgency, .. } => {
                 with_end(self.clone().pieces(id, checksum, range, urgency))
             }
             FileRequest::ReadUnsealed { id, range } => {
@@ -48,8 +48,8 @@ impl FileService for FileStore {
             FileRequest::DescribeReplica => {
                 self.reply(|folder| folder.describe_replica().map(FileReply::Replica))
             }
-            FileRequest::Inventory { fence } => {
-                self.reply(move |folder| folder.inventory(fence).map(FileReply::Inventory))
+            FileRequest::Inventory { fence, scope } => {
+                self.reply(move |folder| folder.inventory(fence, scope).map(FileReply::Inventory))
             }
             FileRequest::Remove { inventory, delete, set_aside } => self.reply(move |folder| {
                 folder.remove(inventory, &delete, &set_aside).map(|()| FileReply::Done)

@@ -45,6 +45,14 @@ impl Error {
         Self::new(SqlState::ADMIN_SHUTDOWN, "the coordinator is shutting down")
     }
 
+    pub fn crashed() -> Self {
+        Self::new(SqlState::INTERNAL_ERROR, "the coordinator crashed")
+            .with_detail(
+                "This statement may have been the cause, so it is not run again by itself.",
+            )
+            .with_hint("This is a bug in Pivotwell. Please report it with the coordinator's log.")
+    }
+
     /// Whether the catalog's database could not be reached, so that trying again may help.
     pub fn is_catalog_away(&self) -> bool {
         [SqlState::CANNOT_CONNECT_NOW, SqlState::TRANSACTION_RESOLUTION_UNKNOWN]
@@ -93,10 +101,12 @@ pub struct SqlState([u8; 5]);
 impl SqlState {
     /// Of a notice.
     pub const SUCCESSFUL_COMPLETION: Self = Self(*b"00000");
+    pub const WARNING: Self = Self(*b"01000");
     pub const CONNECTION_FAILURE: Self = Self(*b"08006");
     pub const TRANSACTION_RESOLUTION_UNKNOWN: Self = Self(*b"08007");
     pub const PROTOCOL_VIOLATION: Self = Self(*b"08P01");
     pub const FEATURE_NOT_SUPPORTED: Self = Self(*b"0A000");
+    pub const INVALID_GRANT_OPERATION: Self = Self(*b"0LP01");
     pub const CARDINALITY_VIOLATION: Self = Self(*b"21000");
     pub const DATA_EXCEPTION: Self = Self(*b"22000");
     pub const STRING_DATA_RIGHT_TRUNCATION: Self = Self(*b"22001");
@@ -124,6 +134,7 @@ impl SqlState {
     pub const INVALID_TABLESAMPLE_REPEAT: Self = Self(*b"2202G");
     pub const INVALID_TABLESAMPLE_ARGUMENT: Self = Self(*b"2202H");
     pub const INVALID_TEXT_REPRESENTATION: Self = Self(*b"22P02");
+    pub const INVALID_BINARY_REPRESENTATION: Self = Self(*b"22P03");
     pub const BAD_COPY_FILE_FORMAT: Self = Self(*b"22P04");
     pub const NOT_NULL_VIOLATION: Self = Self(*b"23502");
     pub const UNIQUE_VIOLATION: Self = Self(*b"23505");
@@ -138,11 +149,13 @@ impl SqlState {
     pub const INVALID_CURSOR_NAME: Self = Self(*b"34000");
     pub const INVALID_SAVEPOINT: Self = Self(*b"3B001");
     pub const INVALID_CATALOG_NAME: Self = Self(*b"3D000");
+    pub const INVALID_SCHEMA_NAME: Self = Self(*b"3F000");
     pub const TRANSACTION_ROLLBACK: Self = Self(*b"40000");
     pub const SERIALIZATION_FAILURE: Self = Self(*b"40001");
     pub const SYNTAX_OR_ACCESS_RULE: Self = Self(*b"42000");
     pub const INSUFFICIENT_PRIVILEGE: Self = Self(*b"42501");
     pub const SYNTAX_ERROR: Self = Self(*b"42601");
+    pub const INVALID_NAME: Self = Self(*b"42602");
     pub const DUPLICATE_COLUMN: Self = Self(*b"42701");
     pub const AMBIGUOUS_COLUMN: Self = Self(*b"42702");
     pub const UNDEFINED_COLUMN: Self = Self(*b"42703");
@@ -162,7 +175,9 @@ impl SqlState {
     pub const WINDOWING_ERROR: Self = Self(*b"42P20");
     pub const DUPLICATE_CURSOR: Self = Self(*b"42P03");
     pub const DUPLICATE_PREPARED_STATEMENT: Self = Self(*b"42P05");
+    pub const DUPLICATE_SCHEMA: Self = Self(*b"42P06");
     pub const DUPLICATE_TABLE: Self = Self(*b"42P07");
+    pub const INVALID_TABLE_DEFINITION: Self = Self(*b"42P16");
     pub const INVALID_OBJECT_DEFINITION: Self = Self(*b"42P17");
     pub const INSUFFICIENT_RESOURCES: Self = Self(*b"53000");
     pub const DISK_FULL: Self = Self(*b"53100");

@@ -1,8 +1,8 @@
 //! The pure decisions about replicas: those of stored files, and those of the catalog.
 //!
-//! For files it remembers nothing. Each round it is shown what the catalog lists and what the
-//! disks really hold, and says what would bring the two closer. A step that is lost, repeated or
-//! taken by another coordinator is simply seen in the next round.
+//! For files, each round picks an [`Agenda`] of those that may need work. It is then shown what the
+//! catalog lists of those and what the disks really hold, and says what would bring the two closer. A step
+//! that is lost, repeated or taken by another coordinator is simply seen in the next round.
 //!
 //! For the catalog, one database orders the commits, and three rules keep it from losing any:
 //!
@@ -10,7 +10,10 @@
 //! 2. Each commit has a random id, by which a process notices that it is gone: [`SeenCommits`].
 //! 3. After every start or interruption, the replicas must prove the catalog current: [`judge`].
 
+mod agenda;
+mod discrepancies;
 mod epochs;
+mod file_index;
 mod merging;
 mod proof;
 mod replica_set;
@@ -19,8 +22,11 @@ mod seen_commits;
 #[cfg(test)]
 mod tests;
 
+pub use agenda::Agenda;
+pub use discrepancies::Discrepancies;
 pub use epochs::{Activity, Epoch, Epochs, Fate, LEAP, has_leapt};
-pub use merging::to_merge;
+pub use file_index::{FileIndex, FileTotals, Placement, PlacementGroup, StoredFile};
+pub use merging::{SmallFiles, to_merge};
 pub use proof::{Evidence, LocalRecord, Report, Verdict, judge};
 pub use replica_set::{Availability, Candidate, MOST_REPLICAS, Replica, ReplicaSet};
 pub use round::{DiskState, FileState, Plan, Presence, Survey, Transfer, plan, salvageable};

@@ -1,27 +1,30 @@
 //! The workers that look healthy to the coordinator, but that one query avoids.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pivotwell_protocol::WorkerId;
 
 use crate::context::Context;
 use crate::ledger::Attempt;
-use crate::slow_holders::Complaints;
 use crate::workers::{Worker, Workers};
 
 /// A worker is slow if another attempt at its slice took less than one part in this many of its time.
 const SLOW_FACTOR: u32 = 4;
+/// A worker is excluded for this long, and for twice as long each further time.
+const FIRST_EXCLUSION: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub struct Exclusions {
-    /// Workers with trouble of their own, such as a full or damaged disk. The query does without them.
-    excluded: BTreeSet<WorkerId>,
+    /// Workers with trouble of their own, such as a full or damaged disk. The query does without each
+    /// until its time.
+    excluded: BTreeMap<WorkerId, Duration>,
+    /// How long each worker's latest exclusion was, also if it is over.
+    lengths: BTreeMap<WorkerId, Duration>,
     /// Workers that were found slow, and until when they are the query's last resort.
     slow: BTreeMap<WorkerId, Duration>,
     /// Every worker has been excluded once, so the trouble may well be the query's own.
     has_excluded_all: bool,
-    complaints: Complaints,
 }
 
 impl Exclusions {
@@ -31,11 +34,16 @@ impl Exclusions {
     }
 
     pub fn is_excluded(&self, worker: WorkerId) -> bool {
-        self.excluded.contains(&worker)
+        self.excluded.contains_key(&worker)
     }
 
+    /// How many workers are excluded, or have been.
     pub fn count(&self) -> usize {
-        self.excluded.len()
+        self.lengths.len()
+    }
+
+    pub fn expire(&mut self, now: Duration) {
+        self.excluded.retain(|_, until| now < *until);
     }
 
     pub fn has_excluded_all(&self) -> bool {
@@ -59,26 +67,26 @@ impl Exclusions {
     /// Excludes `worker`, and says whether any other is left. If none is, the trouble was not the
     /// workers' own, and all are tried again in turn.
     pub fn exclude(&mut self, cx: &mut Context<'_>, worker: WorkerId) -> bool {
-        self.excluded.insert(worker);
+        let doubling = if self.is_excluded(worker) { 1 } else { 2 };
+        let length = self.lengths.get(&worker).map_or(FIRST_EXCLUSION, |it| *it * doubling);
+        self.lengths.insert(worker, length);
+        self.excluded.insert(worker, cx.now + length);
         if self.trusted(cx.workers).next().is_none() {
             cx.workers.readmit(cx.now);
         }
         let any_left = self.trusted(cx.workers).next().is_some();
         if !any_left {
-            (self.excluded, self.has_excluded_all) = ([worker].into(), true);
+            self.excluded.retain(|&other, _| other == worker);
+            self.lengths.retain(|&other, _| other == worker);
+            self.has_excluded_all = true;
         }
         any_left
     }
 
-    /// Notes that `reader` waits far longer for `holder` than for others. Says whether so many do that
-    /// the holder is now avoided, for the rest of the query.
-    pub fn complain(&mut self, cx: &mut Context<'_>, reader: WorkerId, holder: WorkerId) -> bool {
-        let is_slow = self.complaints.add(reader, holder, cx.workers.count(), cx.now);
-        if is_slow {
-            cx.workers.rest(holder, cx.now);
-            self.slow.insert(holder, Duration::MAX);
-        }
-        is_slow
+    /// Makes `worker` the query's last resort for a while.
+    pub fn avoid(&mut self, worker: WorkerId, until: Duration) {
+        let known = self.slow.entry(worker).or_default();
+        *known = until.max(*known);
     }
 
     /// Avoids the loser of a race for a while, if it lost by far. The two attempts had the same
@@ -86,8 +94,7 @@ impl Exclusions {
     pub fn compare(&mut self, winner: &Attempt, loser: &Attempt, now: Duration) {
         let (won_in, lost_in) = (now - winner.started_at, now - loser.started_at);
         if lost_in > won_in * SLOW_FACTOR {
-            let until = self.slow.entry(loser.worker).or_default();
-            *until = (now + lost_in * SLOW_FACTOR.pow(2)).max(*until);
+            self.avoid(loser.worker, now + lost_in * SLOW_FACTOR.pow(2));
         }
     }
 }

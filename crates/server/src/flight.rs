@@ -14,6 +14,7 @@ pub mod contract;
 mod cork;
 mod flight_session;
 mod incoming;
+mod ingest;
 mod metadata;
 mod options;
 mod pages;
@@ -32,8 +33,8 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
-use pivotwell_coordinator::listener::{Caller, Peer, Socket, Stranger};
 use pivotwell_coordinator::session::Engine;
+use pivotwell_listener::{Caller, Peer, Socket, Stranger};
 use results::Results;
 use visit::Visit;
 

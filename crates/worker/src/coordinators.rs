@@ -174,7 +174,8 @@ async fn join(
 ) -> Result<(Host, BoxStream<'static, Result<Order>>)> {
     let (allegiance, reports) =
         (node.coordinators.state.lock().allegiance(), ReceiverStream::new(reports));
-    let joining = control::join(address, node.hello.clone(), &allegiance, reports);
+    let joining =
+        control::join(address, node.hello.clone(), &allegiance, reports, node.peers.clone());
     let silent = |_| Err(Error::new(SqlState::CONNECTION_FAILURE, "it does not answer"));
     let (host, orders) =
         tokio::time::timeout(JOIN_TIMEOUT, joining).await.unwrap_or_else(silent)?;

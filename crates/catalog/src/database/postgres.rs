@@ -11,7 +11,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
 use futures::future::{ready, try_join_all};
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use pivotwell_protocol::{Error, Result, SqlState};
 use tokio::runtime::Runtime;
 use tokio_postgres::types::{IsNull, ToSql, Type, to_sql_checked};
@@ -19,11 +19,13 @@ use tokio_postgres::{Client, Config, Statement};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{
-    Access, Backend, Connection, Durability, PATIENCE, Row, Runs, TIME_BETWEEN_TRIES, Transaction,
-    Value, address, patiently, unavailable,
+    Access, Backend, Connection, Durability, PAGE_ROWS, PATIENCE, Row, Runs, TIME_BETWEEN_TRIES,
+    TakePage, Transaction, Value, address, patiently, unavailable,
 };
 
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
+/// For what must be tried again on a new connection before a coordinator's lease runs out.
+const TIME_TO_ANSWER_IN_A_HURRY: Duration = Duration::from_secs(3);
 /// A connection that has answered within this time is not tried before it is used.
 const FRESH: Duration = Duration::from_millis(500);
 /// How many statements are sent ahead of their answers.
@@ -238,9 +240,14 @@ impl Connection for Session {
                  SELECT pg_advisory_xact_lock(hashtext('pivotwell'), hashtext(current_schema()))"
             }
         };
-        match access != Access::Serial && fresh {
-            true => self.send_ahead(sql),
-            false => self.script(sql),
+        match access {
+            Access::Serial => self.script(sql),
+            _ if fresh => self.send_ahead(sql),
+            // It waits for no lock, so silence means that the connection has died while it was idle.
+            _ => {
+                self.hurry();
+                self.script(sql).map(|()| self.time_to_answer = TIME_TO_ANSWER)
+            }
         }
     }
 
@@ -254,6 +261,21 @@ impl Connection for Session {
             let rows = self.client.query_raw(&statement, parameters).await?;
             rows.and_then(|row| async move { read(&row) }).try_collect().await
         })
+    }
+
+    fn pages(&mut self, sql: &str, parameters: &[Value], take: TakePage<'_>) -> Result<()> {
+        let statement = self.prepare(sql, parameters)?;
+        // Each page is waited for only so long, however many there are.
+        self.send_ahead("SET LOCAL statement_timeout = 0")?;
+        let rows = self.wait(self.client.query_raw(&statement, parameters))?;
+        let mut rows = pin!(rows.map(|row| read(&row?)).fuse());
+        loop {
+            let page: Vec<_> = self.wait(rows.by_ref().take(PAGE_ROWS).try_collect())?;
+            if page.is_empty() {
+                return Ok(());
+            }
+            take(page)?;
+        }
     }
 
     fn execute(&mut self, sql: &str, each: &[&[Value]]) -> Result<Vec<u64>> {
@@ -298,6 +320,10 @@ impl Connection for Session {
                 self.script("COMMIT").map_err(super::unresolved)
             }
         }
+    }
+
+    fn hurry(&mut self) {
+        self.time_to_answer = TIME_TO_ANSWER_IN_A_HURRY;
     }
 
     fn take_time(&mut self) -> Result<()> {

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use pivotwell_protocol::{CommitId, EpochId, Error, Holder, Result};
 use pivotwell_replication::{Activity, Epoch, Epochs, LEAP, Replica};
 
+use super::REVISION;
 use super::disks::note_present;
-use super::{REVISION, decode, encode};
+use super::records::{decode, encode};
 use crate::database::{SYNCS, repeated, unproven};
 use crate::history::forget_running_queries;
 use crate::replica_records::begin_lineage;

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use pivotwell_protocol::{Bytes, Error, Result};
+use pivotwell_scheduler::WIDEST_WINDOW;
+use serde::{Deserialize, Serialize};
 
 use super::{Driver, Owned};
 use crate::session::{Engine, exceeded};
@@ -15,6 +17,13 @@ const ROUND: Duration = Duration::from_millis(200);
 /// A result that its client is reading has a bounded window, and is never ended for its size.
 const UNREAD_AFTER: Duration = Duration::from_secs(1);
 const SMALL_PROGRAM: Bytes = Bytes::kib(256);
+
+/// What counts against `max_spool`, by user. Each of the two may take that much.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct SpoolUse {
+    results: HashMap<String, Bytes>,
+    programs: HashMap<String, Bytes>,
+}
 
 /// Keeps each user within `max_spool`, by ending their largest unread results.
 pub fn start_eviction(engine: &Arc<Engine>) -> Result<()> {
@@ -25,8 +34,15 @@ pub fn start_eviction(engine: &Arc<Engine>) -> Result<()> {
 
 fn limit_spool(engine: &Weak<Engine>) {
     while let Some(engine) = engine.upgrade() {
-        for (user, queries) in by_user(&engine.driver) {
-            let (limit, mut held) = (engine.quotas.limits(&user).spool, total(&queries));
+        for (user, mut queries) in by_user(&engine.driver) {
+            // Slices that are running when a client pauses all arrive, and may overfill its window by
+            // any amount. That must not end a user's only result, so the largest counts as one window.
+            if let Some((_, largest)) = queries.first_mut() {
+                *largest = WIDEST_WINDOW.min(*largest);
+            }
+            let elsewhere = engine.driver.spool_elsewhere.lock().results.get(&user).copied();
+            let limit = engine.quotas.limits(&user).spool;
+            let mut held = total(&queries) + elsewhere.unwrap_or_default();
             let unread = queries.iter().filter(|(it, _)| it.spooled.unread_for() > UNREAD_AFTER);
             for (owned, bytes) in unread {
                 if held <= limit {
@@ -43,6 +59,30 @@ fn limit_spool(engine: &Weak<Engine>) {
 }
 
 impl Driver {
+    pub fn spool_use(&self) -> SpoolUse {
+        let results = by_user(self).into_iter().map(|(user, queries)| (user, total(&queries)));
+        let open = self.terms.all().into_iter();
+        let programs = open.filter_map(|it| Some((it.user.clone(), *it.program_bytes.get()?)));
+        SpoolUse { results: results.collect(), programs: programs.into_grouping_map().sum() }
+    }
+
+    /// Takes up what the other coordinators say, each after its id. A user's results count here only
+    /// from those who hold less of them. So the one that holds most ends some, and not all at once.
+    pub fn note_spool_elsewhere(&self, own_id: u64, others: &[(u64, &SpoolUse)]) {
+        let (own, mut sum) = (self.spool_use(), SpoolUse::default());
+        for (id, other) in others {
+            for (user, &bytes) in &other.programs {
+                *sum.programs.entry(user.clone()).or_default() += bytes;
+            }
+            for (user, &bytes) in &other.results {
+                if own.results.get(user).is_some_and(|&own| (bytes, *id) < (own, own_id)) {
+                    *sum.results.entry(user.clone()).or_default() += bytes;
+                }
+            }
+        }
+        *self.spool_elsewhere.lock() = sum;
+    }
+
     /// Fails if the programs of the user's queries would take more room than their results may.
     pub(super) fn admit_program(&self, owned: &Owned, size: Bytes) -> Result<()> {
         if *owned.program_bytes.get_or_init(|| size) <= SMALL_PROGRAM {
@@ -50,7 +90,9 @@ impl Driver {
         }
         let limit = self.scheduler.lock().limits_of(&owned.user).spool;
         let own = self.terms.all().into_iter().filter(|it| it.user == owned.user);
-        match own.filter_map(|it| it.program_bytes.get().copied()).sum::<Bytes>() <= limit {
+        let elsewhere = self.spool_elsewhere.lock().programs.get(&owned.user).copied();
+        let programs = own.filter_map(|it| it.program_bytes.get().copied()).chain(elsewhere);
+        match programs.sum::<Bytes>() <= limit {
             true => Ok(()),
             false => Err(exceeded(
                 "the constants of open queries take too much room",

@@ -12,6 +12,7 @@ use pivotwell_protocol::{Bytes, Error, QueryId, Result, Rows, Term, Totals};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
+use super::deferred::DeferredJournal;
 use crate::spool::Account;
 
 pub struct Owned {
@@ -30,6 +31,7 @@ pub struct Owned {
     pub hides_rows: AtomicBool,
     /// It can be taken over.
     pub recoverable: bool,
+    pub journal: DeferredJournal,
     /// Why it was stopped from outside its session. Its reader gets no more rows.
     pub stopped: OnceLock<Error>,
     /// Somebody has asked for its end, which must also reach it before it is with the scheduler.
@@ -83,6 +85,7 @@ impl Terms {
             rows_written: Mutex::default(),
             hides_rows: AtomicBool::new(false),
             recoverable,
+            journal: DeferredJournal::default(),
             stopped,
             cancelled,
         });

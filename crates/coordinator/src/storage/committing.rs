@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pivotwell_catalog::{Catalog, Commit, disks_changed, unproven};
-use pivotwell_protocol::{Error, Result, Term, WriteId, WrittenFile};
+use pivotwell_protocol::{Error, Result, Term, WriteId};
+use pivotwell_snapshot::WrittenFile;
 
 use super::Storage;
 use super::writing::Write;
@@ -19,6 +20,8 @@ pub struct Committing {
     writes: Vec<Arc<Write>>,
     /// By the table's id.
     files: BTreeMap<i64, Vec<WrittenFile>>,
+    /// See [`Commit::gathered`].
+    pub gathered: Vec<(Catalog, Option<Term>)>,
 }
 
 impl Storage {
@@ -27,7 +30,13 @@ impl Storage {
         let written = catalog.written().into_iter();
         let files = written
             .map(|(table, it)| (table, it.files.into_iter().map(Arc::unwrap_or_clone).collect()));
-        Committing { storage: self.clone(), files: files.collect(), catalog, writes }
+        Committing {
+            storage: self.clone(),
+            files: files.collect(),
+            catalog,
+            writes,
+            gathered: Vec::new(),
+        }
     }
 }
 
@@ -51,7 +60,12 @@ impl Committing {
         let committing = tokio::spawn(async move {
             loop {
                 let writes = self.writes.iter().map(|write| write.checked()).collect();
-                let commit = Commit { writes, term, files: self.files.clone() };
+                let commit = Commit {
+                    writes,
+                    term,
+                    files: self.files.clone(),
+                    gathered: self.gathered.clone(),
+                };
                 let catalog = self.catalog.clone();
                 match self.storage.blocking(move |_| catalog.commit(&commit)).await {
                     Err(error) if error == disks_changed() => self.secure().await?,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use itertools::Itertools;
+use pivotwell_catalog::RecordBytes;
 use pivotwell_protocol::{CommitId, FileRequest, Holder, Result, SqlState};
 use pivotwell_replication::{Replica, Verdict};
 
@@ -149,9 +150,12 @@ impl Storage {
         let epochs = self.blocking(|it| it.0.catalog.epochs()).await?;
         for (_, holder) in heads.iter().filter(|(commit, _)| !epochs.know(*commit)) {
             let recovering = async {
-                let pieces = self.0.workers.read(holder, FileRequest::ReadReplica);
-                let records = pieces.map_ok(Vec::from).try_concat().await?;
-                self.blocking(|storage| storage.0.catalog.recover(records)).await
+                let pieces = self.0.workers.read(holder, FileRequest::ReadReplica, &[]);
+                let records = pieces.try_fold(RecordBytes::default(), |mut records, piece| {
+                    self.blocking(move |_| records.append(&piece).map(|()| records))
+                });
+                let records = records.await?;
+                self.blocking(move |storage| storage.0.catalog.recover(&records)).await
             };
             match recovering.await {
                 Ok(false) => {}

@@ -67,7 +67,19 @@ fn read(sql: &str) -> (Vec<TokenWithSpan>, Result<()>) {
 
 pub fn respell(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     let (mut kept, mut in_query) = (Vec::with_capacity(tokens.len()), false);
-    for mut token in tokens {
+    let mut tokens = tokens.into_iter().peekable();
+    while let Some(mut token) = tokens.next() {
+        // Flight SQL's parameter marks have been numbered by now, so this one is an operator of `jsonb`.
+        if let Token::Placeholder(mark) = &mut token.token
+            && mark == "?"
+        {
+            let more = tokens.next_if(|it| matches!(it.token, Token::Pipe | Token::Ampersand));
+            token.token = match more.map(|it| it.token) {
+                None => Token::Question,
+                Some(Token::Pipe) => Token::QuestionPipe,
+                Some(_) => Token::QuestionAnd,
+            };
+        }
         match &mut token.token {
             Token::SemiColon => in_query = false,
             Token::Word(word) if word.keyword == Keyword::SELECT => in_query = true,
@@ -80,6 +92,9 @@ pub fn respell(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         | Token::LongArrow
         | Token::HashArrow
         | Token::HashLongArrow
+        | Token::Question
+        | Token::QuestionPipe
+        | Token::QuestionAnd
         | Token::CaretAt = token.token
         {
             // The parser would bind these more loosely than a comparison, and they bind as `||` does.
@@ -91,7 +106,7 @@ pub fn respell(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         kept.push(token);
         respell_end(&mut kept)?;
     }
-    Ok(mark_unlisted(mark_materialized(kept)))
+    Ok(mark_unlisted(mark_materialized(super::as_of::add_match_conditions(kept))))
 }
 
 /// The one column of an `INSERT` that lists none, if a bracket begins its query. The parser would take
@@ -161,7 +176,7 @@ fn is_foreign(keyword: Keyword) -> bool {
 }
 
 /// What `pg_catalog` has is found without naming it, a hint is dropped, `ISNULL` is no alias, a frame's offset is a
-/// constant, and an empty list is an empty subquery.
+/// constant, a column's `int ARRAY` is `int[]`, and an empty list is an empty subquery.
 fn respell_end(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
     let is = |token: &Token, text: &str| match token {
         Token::Word(word) if word.quote_style.is_some() => word.value == text,
@@ -176,6 +191,15 @@ fn respell_end(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
             if is(collate, "collate") && COLLATIONS.iter().any(|it| is(name, it)) =>
         {
             tokens.truncate(count - 2);
+        }
+        [_, Token::Word(_) | Token::RParen, array, Token::Comma | Token::RParen]
+            if matches!(array, Token::Word(Word { keyword: Keyword::ARRAY, .. }))
+                && !is(back(3), "as")
+                && is(&tokens[0].token, "create") =>
+        {
+            let brackets = [Token::LBracket, Token::RBracket];
+            let brackets = brackets.map(|it| TokenWithSpan::new(it, tokens[count - 2].span));
+            tokens.splice(count - 2..count - 1, brackets);
         }
         [operator, Token::LParen, symbol, Token::RParen]
             if is(operator, "operator") && !matches!(symbol, Token::Word(_)) =>
@@ -209,6 +233,15 @@ fn respell_end(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
         {
             tokens[count - 2].token =
                 Token::Word(Word { keyword: Keyword::NoKeyword, ..name.clone() });
+        }
+        // Snowflake's names for types.
+        [.., Token::DoubleColon, name] if is(name, "timestamp_ntz") => {
+            tokens[count - 1].token = Token::make_keyword("TIMESTAMP");
+        }
+        [cast, name, Token::LParen, Token::Number(..)]
+            if is(name, "number") && (*cast == Token::DoubleColon || is(cast, "as")) =>
+        {
+            tokens[count - 3].token = Token::make_keyword("NUMERIC");
         }
         // After a dot every word is a name, as in `q.user`.
         [.., Token::Period, Token::Word(name)] => {

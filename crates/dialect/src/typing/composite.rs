@@ -44,6 +44,7 @@ pub fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
     if can_cast(from, to) {
         return Ok(());
     }
+    let [from, to] = [from, to].map(crate::names::type_name);
     Err(failure(SqlState::CANNOT_COERCE, format!("cannot cast type {from} to {to}")))
 }
 
@@ -135,7 +136,7 @@ fn lists_and_items(function: &str) -> &'static str {
     match function {
         "any_item" | "array_append" | "item_position" | "item_positions" => "Li",
         "array_prepend" => "iL",
-        "array_concat" | "array_includes" => "LL",
+        "array_concat" | "array_includes" | "array_overlaps" => "LL",
         "replace_items" | "__replace_characters" => "Lii",
         _ => "",
     }
@@ -180,11 +181,13 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<E
         widen_beside_reals(list, value, schema)?;
     }
     if call.name() == "any_item"
-        && let [Expr::ScalarFunction(list), value, Expr::Literal(symbol, _)] = &call.args[..]
+        && let [array @ Expr::ScalarFunction(list), value, Expr::Literal(symbol, _)] =
+            &call.args[..]
         && is_written_out(list)
         && !value.is_volatile()
     {
-        return any_of(value, &symbol.to_string(), list.args.clone(), schema).map(Some);
+        let items = super::text_lists::as_items_of(array, &list.args, schema)?;
+        return any_of(value, &symbol.to_string(), items, schema).map(Some);
     }
     if call.name() == "to_numeric"
         && let [value] = &mut call.args[..]

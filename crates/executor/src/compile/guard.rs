@@ -33,7 +33,10 @@ enum Use {
 /// With no `next` step, it stands before the sink.
 pub(super) fn before(next: Option<&Step>, input: Plan) -> Plan {
     let usage = match next {
-        None | Some(Step::Join(_)) => Use::Passes,
+        None
+        | Some(Step::Join(_) | Step::Apply(Operator::Divert(_) | Operator::HotKeyFilter(_))) => {
+            Use::Passes
+        }
         Some(Step::Apply(Operator::Project(_) | Operator::TopN(_) | Operator::Limit { .. })) => {
             Use::Passes
         }

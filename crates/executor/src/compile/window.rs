@@ -8,6 +8,7 @@
 mod frames;
 mod giant;
 mod places;
+mod ranges;
 mod ranks;
 mod spilled_rows;
 
@@ -41,6 +42,8 @@ use pivotwell_visit::TreeNode;
 use self::frames::Column;
 pub(super) use self::frames::Partition;
 use self::places::has_range_offset;
+pub(super) use self::ranges::{in_ranges, is_divided};
+use self::spilled_rows::SpilledPartition;
 pub(super) use self::spilled_rows::SpilledRows;
 use super::operator::in_order;
 use super::project::ProjectExec;
@@ -52,6 +55,7 @@ use crate::program::{Program, bind, bind_window};
 const RESULT_BYTES_A_ROW: usize = 128;
 /// The bounded operator holds all the rows that an offset reaches over, and copies them for each batch.
 const NEAR_ROWS: u64 = 16_384;
+const SHORT_PARTITION: usize = 64;
 
 pub(super) fn window(
     program: &Program,
@@ -71,6 +75,15 @@ pub(super) fn append_calls(
     input: Plan,
     thrift: Thrift,
 ) -> Result<Plan> {
+    append_calls_after(calls, input, |order, input| in_order(order, input, thrift))
+}
+
+/// As [`append_calls`], with a `sort` of the caller's.
+fn append_calls_after(
+    calls: &[(ColumnId, &Expr)],
+    input: Plan,
+    sort: impl FnOnce(LexOrdering, Plan) -> Result<Plan>,
+) -> Result<Plan> {
     let written = input.schema();
     // This also hides what DataFusion knows of constants below, for which it would drop keys.
     let input = ProjectExec::rename(input, without_views(&written))?.into_plan();
@@ -84,7 +97,7 @@ pub(super) fn append_calls(
     // A key that both partitions and orders is constant in a partition, so its direction is moot.
     let partition = longest.partition_by().iter().cloned().map(PhysicalSortExpr::new_default);
     let input = match LexOrdering::new(partition.chain(longest.order_by().iter().cloned())) {
-        Some(order) => in_order(order, input, thrift)?,
+        Some(order) => sort(order, input)?,
         None => input,
     };
     match ranks::wanted(&calls) {
@@ -152,6 +165,8 @@ struct Call {
     filter: Option<Arc<dyn PhysicalExpr>>,
     /// The value of each argument that is a constant.
     constants: Arc<[Option<ScalarValue>]>,
+    /// The positions of the columns that it reads.
+    reads: Arc<[usize]>,
     is_aggregate: bool,
     /// It picks one row's value, under `IGNORE NULLS`.
     skips_nulls: bool,
@@ -160,6 +175,8 @@ struct Call {
 impl Call {
     /// Binds a call that was `written` for columns with views to the same columns without.
     fn bind(call: &Expr, output: ColumnId, written: &Schema) -> Result<Self> {
+        let reads = call.column_refs().into_iter().map(|it| written.index_of(&it.name));
+        let reads = reads.try_collect()?;
         let Expr::WindowFunction(mut call) = call.clone().unalias() else {
             return internal_err!("{call} is not a window function");
         };
@@ -180,6 +197,7 @@ impl Call {
         Ok(Self {
             function: call.fun.name().to_owned(),
             constants: call.params.args.iter().map(|it| it.as_literal().cloned()).collect(),
+            reads,
             is_aggregate,
             skips_nulls: ignores_nulls && !is_aggregate && picks.contains(&call.fun.name()),
             filter: call.params.filter.as_ref().map(|filter| bind(filter, &input)).transpose()?,
@@ -224,6 +242,7 @@ impl Call {
         let counts_few = || self.integer(1).is_ok_and(|it| it.unsigned_abs() < NEAR_ROWS);
         let near = match &*self.function {
             "lag" | "lead" => !self.searches() && counts_few(),
+            _ if self.skips_nulls => false,
             "nth_value" if !counts_few() => false,
             _ if self.reads_frame() => {
                 frame.units == WindowFrameUnits::Rows
@@ -240,7 +259,9 @@ impl Call {
     /// has no frames that end before they start.
     fn evaluate(&self, partition: &RecordBatch, memory: &MemoryReservation) -> Result<ArrayRef> {
         let frame = self.expr.get_window_frame();
-        let is_ours = has_range_offset(frame) || !is_window_frame_bound_valid(frame);
+        // DataFusion looks through the whole frame for each row's value that is not NULL.
+        let skips_many = self.skips_nulls && partition.num_rows() > SHORT_PARTITION;
+        let is_ours = skips_many || has_range_offset(frame) || !is_window_frame_bound_valid(frame);
         if !(is_ours && self.reads_frame() || self.searches()) {
             return self.expr.evaluate(partition);
         }
@@ -294,6 +315,7 @@ impl Call {
 }
 
 /// Finds where keys change in a sequence of batches.
+#[derive(Clone)]
 struct Boundaries {
     keys: Vec<Arc<dyn PhysicalExpr>>,
     last: Option<Vec<ArrayRef>>,
@@ -353,7 +375,7 @@ struct Partitions {
 /// The rows so far of the partition that has not ended.
 enum Open {
     Memory(Vec<RecordBatch>),
-    Disk(SpilledRows),
+    Disk(Box<SpilledPartition>),
 }
 
 impl Partitions {
@@ -389,7 +411,9 @@ impl Partitions {
             Open::Disk(spilled_rows) => spilled_rows.push(batch)?,
             Open::Memory(held) if self.reservation.try_grow(cost).is_ok() => held.push(batch),
             Open::Memory(held) => {
-                let mut spilled_rows = SpilledRows::new(batch.schema(), &self.context);
+                let is_read = |column| self.calls.iter().any(|call| call.reads.contains(&column));
+                let mut spilled_rows =
+                    Box::new(SpilledPartition::new(batch.schema(), is_read, &self.context));
                 held.drain(..).chain([batch]).try_for_each(|batch| spilled_rows.push(batch))?;
                 self.reservation.free();
                 self.open = Open::Disk(spilled_rows);

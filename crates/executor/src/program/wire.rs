@@ -21,6 +21,7 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 
 use super::{Table, Writing};
+use crate::compile::changes::ChangeColumns;
 use crate::generator::Generated;
 
 /// Protocol buffers refuse to decode 100 levels of messages, and a level of an expression takes up
@@ -38,7 +39,7 @@ pub(super) struct Encoded {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct EncodedWriting(Target, Vec<u8>, ColumnId);
+pub(super) struct EncodedWriting(Target, Vec<u8>, ColumnId, Option<ChangeColumns>);
 
 /// The last piece is the root. A placeholder in a piece is the position of an earlier piece.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -164,15 +165,20 @@ pub(super) fn decode_table(encoded: &EncodedTable) -> Result<Table> {
 }
 
 pub(super) fn encode_writing(
-    Writing { target, schema, files }: &Writing,
+    Writing { target, schema, files, changes }: &Writing,
 ) -> Result<EncodedWriting> {
-    Ok(EncodedWriting(target.clone(), encode_schema(schema)?, *files))
+    Ok(EncodedWriting(target.clone(), encode_schema(schema)?, *files, *changes))
 }
 
 pub(super) fn decode_writing(
-    EncodedWriting(target, schema, files): &EncodedWriting,
+    EncodedWriting(target, schema, files, changes): &EncodedWriting,
 ) -> Result<Writing> {
-    Ok(Writing { target: target.clone(), schema: decode_schema(schema)?, files: *files })
+    Ok(Writing {
+        target: target.clone(),
+        schema: decode_schema(schema)?,
+        files: *files,
+        changes: *changes,
+    })
 }
 
 fn encode_schema(schema: &Schema) -> Result<Vec<u8>> {

@@ -15,6 +15,7 @@ const REQUIRED: &str = "pivotwell:required";
 const LENGTH: &str = "pivotwell:length";
 const PADDED: &str = "pivotwell:padded";
 const FORCES_NULL: &str = "pivotwell:forces_null";
+const FORCES_NOT_NULL: &str = "pivotwell:forces_not_null";
 const INFERRED_FROM_FOLDERS: &str = "pivotwell:inferred_from_folders";
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -28,6 +29,8 @@ pub struct Rules {
     pub is_inferred_from_folders: bool,
     /// `FORCE_NULL` of `COPY`: in CSV, the NULL text is NULL even if it is quoted.
     pub forces_null: bool,
+    /// `FORCE_NOT_NULL` of `COPY`: in CSV, the NULL text is a value even if it is not quoted.
+    pub forces_not_null: bool,
 }
 
 impl Rules {
@@ -39,6 +42,7 @@ impl Rules {
             is_padded: notes.contains_key(PADDED),
             is_inferred_from_folders: notes.contains_key(INFERRED_FROM_FOLDERS),
             forces_null: notes.contains_key(FORCES_NULL),
+            forces_not_null: notes.contains_key(FORCES_NOT_NULL),
         }
     }
 
@@ -49,6 +53,7 @@ impl Rules {
             (PADDED, self.is_padded.then(String::new)),
             (INFERRED_FROM_FOLDERS, self.is_inferred_from_folders.then(String::new)),
             (FORCES_NULL, self.forces_null.then(String::new)),
+            (FORCES_NOT_NULL, self.forces_not_null.then(String::new)),
         ];
         let notes = notes.into_iter().filter_map(|(key, note)| Some((key.to_owned(), note?)));
         column.clone().with_metadata(notes.chain(column.metadata().clone()).collect())
@@ -62,7 +67,8 @@ impl Rules {
         let bare = columns.fields().iter().map(|column| {
             let mut column = Field::clone(column);
             let is_rule = |key: &str| {
-                [REQUIRED, LENGTH, PADDED, INFERRED_FROM_FOLDERS, FORCES_NULL].contains(&key)
+                [REQUIRED, LENGTH, PADDED, INFERRED_FROM_FOLDERS, FORCES_NULL, FORCES_NOT_NULL]
+                    .contains(&key)
             };
             column.metadata_mut().retain(|key, _| !is_rule(key));
             column

@@ -15,13 +15,14 @@ use tokio::sync::OwnedMutexGuard;
 use super::Server;
 use super::client::Restrictions;
 use super::contract::{Progress, ResultId, malformed};
+use super::ingest::Ingestion;
 use super::pass::{Carried, Record};
 use super::results::Delivery;
-use pivotwell_coordinator::listener::Seat;
 use pivotwell_coordinator::session::{
     Account, Activity, ArrowNumeric, Done, Interrupt, LatestQuery, Outcome, Parameter, Session,
     Statement, lost_transaction, needs_session_token,
 };
+use pivotwell_listener::Seat;
 
 pub struct FlightSession {
     /// As it was at the login.
@@ -284,6 +285,9 @@ impl FlightSession {
                 if runs.is_empty() && parameters_of(&session.parse_with_marks(&sql).await?) == 0 {
                     runs.push(Vec::new());
                 }
+                if runs.len() > 1 && call.run_as_batch(&mut session, &sql, &runs).await? {
+                    return Ok(Some(runs.len() as i64));
+                }
                 let (mut touched, count) = (Some(0), runs.len());
                 for (number, parameters) in (1..).zip(runs) {
                     if number > 1 {
@@ -303,6 +307,32 @@ impl FlightSession {
         let (touched, interrupt) = self.as_statement(work).await?;
         interrupt.end();
         Ok(touched)
+    }
+
+    /// Returns how many rows it stored.
+    pub async fn ingest(
+        self: &Arc<Self>,
+        Ingestion { sql, parts }: Ingestion,
+        restrictions: Restrictions,
+    ) -> Result<u64> {
+        let work = |mut session: Turn| async move {
+            let call = Call::begin(&mut session, restrictions);
+            let running = async {
+                let mut statements = session.parse(&sql).await?;
+                let copy =
+                    statements.pop().ok_or_else(|| Error::internal("nothing is ingested"))?;
+                for definition in &statements {
+                    session.execute(definition, Vec::new(), false).await?;
+                }
+                let upload = session.begin_upload(&copy).await?;
+                session.upload(&upload, parts, true).await
+            };
+            let rows = running.await.map_err(Error::unlocated);
+            call.end(&mut session, rows).await
+        };
+        let (rows, interrupt) = self.as_statement(work).await?;
+        interrupt.end();
+        Ok(rows)
     }
 
     /// Takes a query from another coordinator. A caller that goes away does not cancel it, and may
@@ -385,6 +415,22 @@ impl Call {
         outcome
     }
 
+    /// Returns false, and runs nothing, unless `sql` is an `INSERT` whose `runs` can be one write.
+    async fn run_as_batch(
+        &self,
+        session: &mut Session,
+        sql: &str,
+        runs: &[Vec<Parameter>],
+    ) -> Result<bool> {
+        let statements = session.parse_with_marks(sql).await?;
+        let [insert] = &statements[..] else { return Ok(false) };
+        if !insert.can_be_batched() || runs.iter().any(|it| it.len() != insert.parameter_count()) {
+            return Ok(false);
+        }
+        self.restrictions.check_writes(session, &statements)?;
+        session.execute_batch(insert, runs).await.map(|()| true).map_err(|it| it.error)
+    }
+
     /// Returns the outcome of the last statement of `sql`, which `is_last` in its call too.
     async fn run_text(
         &self,
@@ -396,6 +442,7 @@ impl Call {
         let mut outcome = Outcome::Done(Done::default());
         let statements = session.parse_with_marks(sql).await?;
         self.restrictions.check_writes(session, &statements)?;
+        self.restrictions.check_parameters(session, &parameters)?;
         let wanted = parameters_of(&statements);
         if parameters.len() != wanted {
             let given = parameters.len();

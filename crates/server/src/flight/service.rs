@@ -22,12 +22,14 @@ use super::actions::ACTIONS;
 use super::client::{Client, Restrictions};
 use super::contract::{Position, ResultId, malformed, status};
 use super::flight_session::FlightSession;
+use super::incoming::Allowance;
+use super::ingest::Ingestion;
 use super::pages::{client_schema, message, schema_bytes, schema_message};
 use super::prepared::{Prepared, no_columns};
 use super::results::{Confirmations, Delivery};
 use super::{Server, metadata, parameters};
-use pivotwell_coordinator::listener::{Peer, is_local};
 use pivotwell_coordinator::session::{LatestQuery, Outcome, Parameter};
+use pivotwell_listener::{Peer, is_local};
 
 /// How long a poll waits for the first rows before it answers with the progress.
 const POLL_WAIT: Duration = Duration::from_secs(1);
@@ -35,6 +37,7 @@ const POLL_WAIT: Duration = Duration::from_secs(1);
 pub struct Service {
     pub peer: Peer,
     pub client: Client,
+    pub allowance: Arc<Allowance>,
     /// Set if the call may change the session, and its client may miss the pass of the reply.
     pub must_record: Arc<AtomicBool>,
     /// The address that the client called.
@@ -55,6 +58,7 @@ enum Started {
 /// What a `DoPut` has brought.
 enum Put {
     Bound(Prepared),
+    Ingestion(Ingestion),
     Update(String, Vec<Vec<Parameter>>, Restrictions),
 }
 
@@ -275,6 +279,11 @@ impl Service {
                 let prepared_statement_handle = Some(query.handle());
                 DoPutPreparedStatementResult { prepared_statement_handle }.encode_to_vec()
             }
+            Put::Ingestion(ingestion) => {
+                let rows =
+                    self.flight_session.ingest(ingestion, self.client.restrictions(true)).await?;
+                DoPutUpdateResult { record_count: rows as i64 }.encode_to_vec()
+            }
             Put::Update(sql, runs, restrictions) => {
                 let touched = self.flight_session.update(sql, runs, restrictions).await?;
                 DoPutUpdateResult { record_count: touched.unwrap_or(0) }.encode_to_vec()
@@ -285,6 +294,13 @@ impl Service {
     async fn receive(&self, mut incoming: Streaming<FlightData>) -> Result<Put> {
         let mut first = next(&mut incoming).await?.unwrap_or_default();
         let command = command(descriptor_of(&mut first)?.cmd)?;
+        if let Command::CommandStatementIngest(command) = &command {
+            self.flight_session.check_transaction(command.transaction_id.as_deref())?;
+            let rest = incoming.map_err(|it| malformed(it.message()));
+            let messages = stream::iter([Ok(first)]).chain(rest).boxed();
+            let limits = (self.allowance.clone(), self.flight_session.account.meter.clone());
+            return Ingestion::begin(command, messages, limits).await.map(Put::Ingestion);
+        }
         let (mut bytes, mut values) = (first.encoded_len(), vec![first]);
         // That command has no values, and Arrow's Java client ends its stream only after the reply.
         let has_values = !matches!(command, Command::CommandStatementUpdate(_));

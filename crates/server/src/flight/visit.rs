@@ -28,9 +28,9 @@ use super::flight_session::FlightSession;
 use super::incoming::Allowance;
 use super::pass::Carried;
 use super::service::Service;
-use pivotwell_coordinator::listener::Peer;
 use pivotwell_coordinator::logins::Login;
 use pivotwell_coordinator::session::is_variable;
+use pivotwell_listener::Peer;
 
 const MAX_REQUEST_BYTES: usize = 16 << 20;
 /// Who a client is that gives no name, while it need not.
@@ -84,6 +84,7 @@ impl Visit {
         let (has_pass, must_record) = (client.has_pass, Arc::new(AtomicBool::new(false)));
         let service = Service {
             must_record: must_record.clone(),
+            allowance: allowance.clone(),
             client,
             peer: self.peer,
             reached_as,
@@ -95,6 +96,7 @@ impl Visit {
         let request = request.map(|body| allowance.clone().meter(body, MAX_REQUEST_BYTES));
         let mut response =
             service.max_decoding_message_size(MAX_REQUEST_BYTES).call(request).await?;
+        client.probe(response.headers_mut());
         // A message that is too long is refused before the service sees it.
         if Status::from_header_map(response.headers())
             .is_some_and(|it| it.code() == Code::OutOfRange)

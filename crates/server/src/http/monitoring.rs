@@ -30,6 +30,7 @@ pub async fn health(State(site): State<Site>) -> Reply<Verdict> {
 pub async fn ready(State(site): State<Site>) -> Reply<Verdict> {
     let verdict = site.blocking(|site| {
         Ok(examine(site, |workers| match site.catalog.refresh() {
+            _ if site.engine.peers.draining.is_cancelled() => Some("it is draining"),
             Err(_) => Some("the catalog cannot be read"),
             Ok(()) if workers == 0 => Some("no worker is active"),
             Ok(()) => site.engine.peers.check_fitness().err().map(|_| "it is cut off from workers"),
@@ -67,21 +68,30 @@ pub async fn metrics(State(site): State<Site>) -> Reply<impl IntoResponse> {
 /// What the top of every page of the console shows.
 pub async fn overview(State(site): State<Site>, Visitor(identity): Visitor) -> Reply<Json<Value>> {
     let counting = site.blocking(|site| {
-        Ok([WorkerState::Active, WorkerState::Silent].map(|it| workers_in(site, it)))
+        let mut in_trouble = std::collections::BTreeMap::<_, usize>::new();
+        for worker in site.engine.storage.workers() {
+            if worker.state.trouble().is_some() {
+                *in_trouble.entry(worker.state.to_string()).or_default() += 1;
+            }
+        }
+        Ok((workers_in(site, WorkerState::Active), in_trouble))
     });
-    let [active, silent] = counting.await?;
+    let (active, in_trouble) = counting.await?;
+    // The id alone is not enough: a catalog restored from a backup gives out ids again.
+    let account = identity.account.map(|id| format!("{id} {}", identity.name));
     Ok(Json(json!({
-        "account": identity.account.map(|it| it.to_string()).unwrap_or_default(),
+        "account": account.unwrap_or_default(),
         "user": identity.name,
         "admin": identity.admin,
         "open": identity.account.is_none(),
         "version": VERSION,
         "workers_active": active,
-        "workers_silent": silent,
+        "workers_in_trouble": in_trouble,
     })))
 }
 
 fn workers_in(site: &Site, state: WorkerState) -> usize {
-    let (workers, storage) = (site.engine.driver.workers(), &site.engine.storage);
+    let storage = &site.engine.storage;
+    let workers = storage.look_at_workers();
     workers.iter().filter(|it| it.state == state && storage.has_heard_of(it.disk)).count()
 }

@@ -45,7 +45,7 @@ fn from_text(postgres: &Type, text: &str) -> Option<Value> {
     }
 }
 
-fn from_binary(postgres: &Type, mut bytes: &[u8]) -> Option<Value> {
+pub fn from_binary(postgres: &Type, mut bytes: &[u8]) -> Option<Value> {
     if let Some(element) = array_element(postgres) {
         return list_from_binary(&element, bytes);
     }

@@ -294,6 +294,9 @@ impl World {
                 return self.commit(at, term, Write::End(Err(error), Totals::default()));
             }
         };
+        if replayed.planner().has_uncut_scan() {
+            self.coverage.note("a query was taken over with uncut positions");
+        }
         self.coverage.note(match client.map(|it| it.rows) {
             None => "a query was adopted without its client",
             Some(Rows(0)) => "a query was taken over",

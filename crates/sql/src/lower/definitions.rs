@@ -187,6 +187,8 @@ impl Definitions {
             columns,
             selectivity: 1.0,
             confines: None,
+            is_searchable: false,
+            keeps_first_match: pivotwell_dialect::first_match_order(expr).is_some(),
             volatile: effects::is_volatile(expr),
             fallible: effects::is_fallible(expr, &schema)
                 || self.hides_rows && effects::can_ever_fail(expr, &schema)

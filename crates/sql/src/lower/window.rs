@@ -2,6 +2,8 @@
 //!
 //! In the program, a call reads, partitions and orders by plain columns.
 
+mod division;
+
 use datafusion::common::{Result, internal_err};
 use datafusion::logical_expr::{self as logical, Expr, SortExpr};
 use itertools::Itertools;
@@ -53,13 +55,16 @@ impl Lowering {
                 Some((window, _)) => window.calls.push((output, call)),
                 None => {
                     let calls = vec![(output, call)];
-                    windows.push((Window { partition, calls, top_n: None }, order))
+                    windows.push((Window { partition, calls, top_n: None, division: None }, order))
                 }
             }
         }
-        let relation = windows.into_iter().fold(input.with(keys.computed), |input, (window, _)| {
-            Relation::Window { input: Box::new(input), window }
-        });
+        let relation =
+            windows.into_iter().fold(input.with(keys.computed), |input, (mut window, order)| {
+                window.division =
+                    division::of(&window, &order, &self.definitions.program).map(Box::new);
+                Relation::Window { input: Box::new(input), window }
+            });
         Ok(Node { relation, columns })
     }
 

@@ -24,7 +24,8 @@ use pivotwell_catalog::{Catalog, Roll};
 use pivotwell_dialect::to_error;
 use pivotwell_formats::storage::{LocalDraft, Object, Upload, outcome_unknown};
 use pivotwell_formats::write::Draft;
-use pivotwell_protocol::{Error, File, QueryId, Result, SqlState, WrittenFile};
+use pivotwell_protocol::{Error, File, QueryId, Result, SqlState};
+use pivotwell_snapshot::WrittenFile;
 
 use super::Tables;
 use super::access::Place;

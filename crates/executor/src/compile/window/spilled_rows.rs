@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, UInt32Array};
+use arrow::array::{RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::take_record_batch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::spill_file::SpillFile;
@@ -13,6 +13,7 @@ use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
 use futures::{StreamExt, TryStreamExt, stream};
 use pivotwell_exchange::compact_bytes;
 use pivotwell_operators::join::compact;
+use pivotwell_runtime::batch::batch_of;
 use pivotwell_runtime::exec::Batches;
 use pivotwell_runtime::pace::Pace;
 
@@ -77,6 +78,50 @@ impl SpilledRows {
     pub fn reversed(&self) -> Self {
         let segments = self.segments.iter().rev().cloned().collect();
         Self { segments, backwards: !self.backwards, ..self.clone() }
+    }
+}
+
+/// A window's partition on disk, twice.
+///
+/// Each edge of each call's frame has a reader, which holds a batch that nothing reserves. With a few dozen
+/// calls, the wide columns that only pass through would fill a small worker.
+pub(super) struct SpilledPartition {
+    pub whole: SpilledRows,
+    /// The columns that no call reads have the type NULL here.
+    pub for_calls: SpilledRows,
+}
+
+impl SpilledPartition {
+    pub fn new(
+        schema: SchemaRef,
+        is_read: impl Fn(usize) -> bool,
+        context: &Arc<TaskContext>,
+    ) -> Self {
+        let fields =
+            schema.fields().iter().enumerate().map(|(column, field)| match is_read(column) {
+                true => field.clone(),
+                false => Arc::new(Field::new(field.name(), DataType::Null, true)),
+            });
+        let for_calls =
+            SpilledRows::new(Arc::new(Schema::new(fields.collect::<Vec<_>>())), context);
+        Self { whole: SpilledRows::new(schema, context), for_calls }
+    }
+
+    pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
+        let (schema, rows) = (self.for_calls.schema().clone(), batch.num_rows());
+        let columns = batch.columns().iter().zip(schema.fields()).map(|(array, field)| {
+            if field.data_type().is_null() {
+                new_null_array(&DataType::Null, rows)
+            } else {
+                array.clone()
+            }
+        });
+        self.for_calls.push(batch_of(schema.clone(), columns.collect(), rows)?)?;
+        self.whole.push(batch)
+    }
+
+    pub fn finish(self) -> Result<Self> {
+        Ok(Self { whole: self.whole.finish()?, for_calls: self.for_calls.finish()? })
     }
 }
 

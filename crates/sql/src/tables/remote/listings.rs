@@ -5,7 +5,6 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use parking_lot::Mutex;
 use pivotwell_catalog::Table;
-use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{Error, File, Result, SqlState};
 
 use crate::tables::Selection;
@@ -18,10 +17,10 @@ impl Listings {
     /// Fails unless the scans read what they would have read at first. `all` is of the same listing.
     /// A new file matters only if it is read, and of one that is gone nobody can tell.
     pub(super) fn check(&self, table: &Table, scans: &[Selection], all: &Selection) -> Result<()> {
-        let (name, now) = (&table.definition.name, all.files.iter().map(fingerprint));
+        let (name, now) = (&table.definition.name, fingerprints(all));
         let (now, mut first) = (HashSet::from_iter(now), self.0.lock());
         let then = first.entry(name.clone()).or_insert_with(|| now.clone());
-        let mut read = scans.iter().flat_map(|scan| scan.files.iter().map(fingerprint));
+        let mut read = scans.iter().flat_map(fingerprints);
         if then.is_subset(&now) && read.all(|file| then.contains(&file)) {
             return Ok(());
         }
@@ -32,9 +31,11 @@ impl Listings {
     }
 }
 
-fn fingerprint(listed: &ListedFile) -> u64 {
-    let (File { location, size, modified_ns, tag, generation, deleted, .. }, mut hasher) =
-        (&*listed.file, DefaultHasher::new());
-    (location, size.0, modified_ns, tag, generation, deleted).hash(&mut hasher);
-    hasher.finish()
+fn fingerprints(selection: &Selection) -> impl Iterator<Item = u64> {
+    selection.files.files().iter().filter_map(|entry| entry.listed()).map(|file| {
+        let (File { location, size, modified_ns, tag, generation, deleted, .. }, mut hasher) =
+            (&**file, DefaultHasher::new());
+        (location, size.0, modified_ns, tag, generation, deleted).hash(&mut hasher);
+        hasher.finish()
+    })
 }
