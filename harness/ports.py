@@ -7,6 +7,7 @@ listen beside it, and gives the port to nobody who asks for any free one.
 import contextlib
 import ctypes
 import os
+import resource
 import socket
 from collections.abc import Collection
 from pathlib import Path
@@ -44,6 +45,9 @@ def shared_with(pid: int, addresses: Collection[str]) -> dict[str, socket.socket
 
     No new socket can be bound once a server listens. Empty where the system forbids the call.
     """
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    wanted = min(max(soft, 2 * len(addresses)), hard)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (wanted, hard))
     shared, syscall = {}, ctypes.CDLL(None).syscall
     with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
         process = os.pidfd_open(pid)

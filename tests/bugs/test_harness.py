@@ -108,3 +108,23 @@ def test_n37_two_large_answers_are_told_apart_by_their_first_difference(tmp_path
         rows = [(n,) for n in range(1_200_000)]
         assert rows[:7] + rows[600_000:] + rows[7:600_000] == rows"""
     assert "At index 7 diff: (600000,) != (7,)" in printed_by_pytest(tmp_path, tests, verbosity)
+
+
+def test_n52_only_a_failed_test_keeps_its_folder(tmp_path):
+    tests = """import pytest
+@pytest.mark.parametrize("outcome", ["passed", "failed"])
+def test_it(tmp_path, outcome):
+    (tmp_path / f"{outcome}.mark").touch()
+    assert outcome == "passed"
+"""
+    printed_by_pytest(tmp_path, tests)
+    assert {path.name for path in tmp_path.rglob("*.mark")} == {"failed.mark"}
+
+
+def test_n52_a_run_does_not_begin_without_room(tmp_path):
+    (tmp_path / "df").write_text("#!/bin/sh\necho 1000\n")
+    (tmp_path / "df").chmod(0o755)
+    environment = os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    script = paths.ROOT / "scripts" / "check-room"
+    done = subprocess.run(script, env=environment, capture_output=True, text=True)
+    assert done.returncode == 1 and "GiB of free room" in done.stderr
