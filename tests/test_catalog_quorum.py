@@ -81,6 +81,24 @@ def test_without_a_quorum_a_change_is_refused_and_queries_go_on(tmp_path, catalo
             assert waiting.result() == []
 
 
+def test_n34_nothing_commits_in_the_moment_after_the_quorum_is_seen_to_be_gone(tmp_path):
+    with started(tmp_path, workers=1) as cluster, cluster.connect() as connection:
+        (worker,) = cluster.workers
+        for _ in range(5):
+            await_replicas(cluster, [worker])
+            connection.execute("BEGIN; CREATE VIEW v AS SELECT 1")
+            connection.execute("SET LOCAL statement_timeout = '1s'")
+            os.kill(worker.pid, signal.SIGKILL)
+            # No sleep: the disk registry follows by itself within 20 ms.
+            while cluster.active_workers() != 0:
+                pass
+            with pytest.raises(psycopg.errors.QueryCanceled):
+                connection.execute("COMMIT")
+            cluster.restart(worker)
+            wait_until(lambda: cluster.active_workers() == 1, "the worker")
+            assert state_of(cluster, "SELECT * FROM v") == "42P01"
+
+
 def test_a_user_is_locked_out_without_any_worker_but_that_is_not_confirmed(tmp_path):
     def as_user(user: str, sql: str) -> str | None:
         try:

@@ -62,7 +62,12 @@ impl Storage {
 
     pub(super) async fn until_a_quorum_serves(&self) -> Result<()> {
         loop {
-            let set = self.replica_set().await?;
+            // The registry may not show yet that a worker is gone, though `/health` already does.
+            let looking = self.blocking(|storage| {
+                storage.look_at_workers();
+                storage.0.catalog.replica_set()
+            });
+            let set = looking.await?;
             if self.0.disk_registry.borrow().serves_a_quorum(&set) {
                 return Ok(());
             }
