@@ -29,6 +29,7 @@ use std::time::Duration;
 use nix::libc;
 use pivotwell_protocol::Bytes;
 
+use crate::allocator::shield;
 use crate::restart;
 
 const SHORTEST_STRIDE_BYTES: usize = 512 << 10;
@@ -43,6 +44,10 @@ const USUAL_CODE_BYTES: usize = 64 << 20;
 /// An allocation that cannot be refused waits this long for sandboxes to be unwound.
 const ESSENTIAL_WAIT: Duration = Duration::from_millis(5);
 const ESSENTIAL_TRIES: usize = 100;
+
+/// A purge waits this long for one of jemalloc's own, whose thread may have lost its core.
+const PURGE_WAIT: Duration = Duration::from_millis(2);
+const PURGE_TRIES: usize = 1000;
 
 static INSTALLED: AtomicBool = AtomicBool::new(false);
 static WATCH: OnceLock<Watch> = OnceLock::new();
@@ -111,6 +116,8 @@ struct Watch {
     /// Claimed, and not yet in the allocator's count.
     in_flight: AtomicUsize,
     measuring: Mutex<()>,
+    /// Held during a purge, whose pages count as in use until it ends.
+    purging: Mutex<()>,
 }
 
 /// The right to make one allocation. It must be held until that is made.
@@ -129,18 +136,22 @@ pub fn enforce(lines: Lines) {
     if INSTALLED.load(Relaxed)
         && let Ok(statm) = File::open("/proc/self/statm")
     {
+        // A new process has run little code yet. More can come in while a large block is filled.
+        let code = code_addresses();
+        let expected_code = code.iter().map(Range::len).sum::<usize>().min(USUAL_CODE_BYTES);
         let watch = Watch {
             statm,
             // SAFETY: it only returns a number.
             page_bytes: unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize,
             lines,
-            code: code_addresses(),
-            file_bytes: AtomicUsize::new(0),
+            code,
+            file_bytes: AtomicUsize::new(expected_code),
             stride: AtomicUsize::new(0),
             resident: AtomicUsize::new(0),
             ceiling: AtomicUsize::new(lines.total),
             in_flight: AtomicUsize::new(0),
             measuring: Mutex::new(()),
+            purging: Mutex::new(()),
         };
         WATCH.get_or_init(|| watch).measure();
     }
@@ -228,7 +239,7 @@ pub fn excess(bytes: usize, line: usize) -> usize {
     let over = |resident: usize| resident.saturating_add(bytes).saturating_sub(line);
     match WATCH.get() {
         Some(watch) if over(watch.resident.load(Relaxed)) > 0 => {
-            over(watch.measure().saturating_sub(Heap::now().free))
+            over(watch.between_purges(|| watch.measure().saturating_sub(Heap::now().free)))
         }
         _ => 0,
     }
@@ -236,7 +247,9 @@ pub fn excess(bytes: usize, line: usize) -> usize {
 
 /// Whether the process is past `line` even after it has given back its free pages.
 pub fn is_past(line: usize) -> bool {
-    WATCH.get().is_some_and(|watch| watch.resident.load(Relaxed) > line && watch.purge() > line)
+    WATCH.get().is_some_and(|watch| {
+        watch.resident.load(Relaxed) > line && watch.purge_to(line, Watch::measure) > line
+    })
 }
 
 /// Whether the process has been left with too little room for other work to get by, and `bytes` is
@@ -270,12 +283,9 @@ impl Watch {
         let _alone = self.measuring.lock().unwrap_or_else(PoisonError::into_inner);
         self.in_flight.fetch_add(bytes, SeqCst);
         let claim = Claim(bytes);
-        let mut ceiling = self.lower_ceiling();
-        if ceiling > limit {
-            self.purge();
-            ceiling = self.lower_ceiling();
-        }
-        (ceiling <= limit).then_some(claim)
+        let fits =
+            self.lower_ceiling() <= limit || self.purge_to(limit, Self::lower_ceiling) <= limit;
+        fits.then_some(claim)
     }
 
     /// Measures what the process would hold with every page touched and every claim made good.
@@ -303,7 +313,7 @@ impl Watch {
             _ => bytes + resident,
         };
         if expected(self.measure()) > self.lines.crowded()
-            && expected(self.purge()) > self.lines.stop
+            && expected(self.purge(Self::measure)) > self.lines.stop
         {
             self.drop_code();
         }
@@ -313,7 +323,8 @@ impl Watch {
         if self.measure() <= self.lines.limit(Priority::Gradual) {
             return false;
         }
-        let (with_code, limit) = (self.purge(), self.lines.limit(Priority::Essential));
+        let limit = self.lines.limit(Priority::Essential);
+        let with_code = self.purge_to(limit, Self::measure);
         if with_code > self.lines.stop {
             self.drop_code();
         }
@@ -342,13 +353,44 @@ impl Watch {
         resident
     }
 
-    /// Gives all free pages back to the system, and returns what is still resident.
-    fn purge(&self) -> usize {
+    /// Purges until free pages are not what keeps `measure` above `line`, and returns its last value.
+    ///
+    /// jemalloc silently skips an arena that another thread is purging, as its background thread
+    /// does a little at a time. So one purge may give back nothing at all.
+    fn purge_to(&self, line: usize, measure: fn(&Self) -> usize) -> usize {
+        let mut measured = self.purge(measure);
+        for _ in 0..PURGE_TRIES {
+            if measured <= line {
+                break;
+            }
+            // A little of what counts as free can never be purged.
+            if Heap::now().free < (measured - line).max(LARGE_BYTES) {
+                // Another thread may have purged it since the measurement.
+                return self.between_purges(|| measure(self));
+            }
+            std::thread::sleep(PURGE_WAIT);
+            measured = self.purge(measure);
+        }
+        measured
+    }
+
+    /// Asks the allocator to give all free pages back to the system, and then calls `measure`.
+    fn purge(&self, measure: fn(&Self) -> usize) -> usize {
         // jemalloc's name for all arenas is 4096.
         let name = c"arena.4096.purge".as_ptr();
-        // SAFETY: the name ends in a zero, and this control reads and writes no value.
-        unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), null_mut(), 0) };
-        self.measure()
+        self.between_purges(|| {
+            // SAFETY: the name ends in a zero, and this control reads and writes no value.
+            unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), null_mut(), 0) };
+            measure(self)
+        })
+    }
+
+    fn between_purges<T>(&self, work: impl FnOnce() -> T) -> T {
+        // Shielded, so that the watchdog never pauses the thread that holds the lock.
+        shield(|| {
+            let _alone = self.purging.lock().unwrap_or_else(PoisonError::into_inner);
+            work()
+        })
     }
 
     fn drop_code(&self) {
