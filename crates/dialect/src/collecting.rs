@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions::core::expr_fn::r#struct;
-use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::functions_nested::expr_fn::{array_compact, array_to_string, cardinality};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, lit, when};
 
+use crate::aggregates::ARRAY_AGG;
 use crate::algebra::{columns, map_inputs, named, project};
 use crate::functions::{SORT_LIST, SORT_RECORDS, directions};
 use crate::typing::has_order;
@@ -75,6 +75,6 @@ fn split(
         let has_text = cardinality(array_compact(sorted.clone())).gt(lit(0_u64));
         sorted = when(has_text, array_to_string(sorted, separator)).end()?;
     }
-    (call.func, call.params.args) = (array_agg_udaf(), vec![item]);
+    (call.func, call.params.args) = (ARRAY_AGG.clone(), vec![item]);
     Ok(Some((Expr::AggregateFunction(call), sorted)))
 }
