@@ -4,7 +4,7 @@
 
 **Cause.** `/health` counts the scheduler's workers. The check before a commit read the disk registry, which follows those every 20 ms, and later under load.
 
-**Fix.** That check, and the one before a retirement, first bring the registry up to date. Its other readers wait or try again, or choose disks whose failure they must bear anyway.
+**Fix.** That check, which a retirement makes too, first brings the registry up to date. Its other readers wait or try again, or choose disks whose failure they must bear anyway.
 A worker can still die between the check and the commit, and 08007 is then the true answer.
 
 **Cost.** Each commit reads the list of workers once more.

@@ -84,7 +84,7 @@ SLOW_PURGES = r"""
 int madvise(void *address, size_t length, int advice) {
     char thread[16] = "";
     prctl(PR_GET_NAME, thread);
-    if (strcmp(thread, "jemalloc_bg_thd") == 0) usleep(300000);
+    if (strcmp(thread, "jemalloc_bg_thd") == 0) usleep(100000);
     return syscall(SYS_madvise, address, length, advice);
 }
 """
@@ -102,7 +102,7 @@ def test_n47_a_slow_purge_fails_no_query_that_fits(servers, tmp_path):
     windows = [f"OVER (ORDER BY k RANGE {it})" for it in frames(KEYS["timestamp"][1:])]
     calls = [f"count(pad) {window}" for window in windows]
     expected = results(servers[1], "timestamp", calls)
-    slow = library(SLOW_PURGES, tmp_path)
+    slow = library(SLOW_PURGES, tmp_path) | {"_RJEM_MALLOC_CONF": "dirty_decay_ms:1000"}
     with (
         Cluster(tmp_path / "cluster", [], 1, memory="192MiB", environment=slow) as cluster,
         cluster.connect() as ours,

@@ -45,10 +45,6 @@ const USUAL_CODE_BYTES: usize = 64 << 20;
 const ESSENTIAL_WAIT: Duration = Duration::from_millis(5);
 const ESSENTIAL_TRIES: usize = 100;
 
-/// A purge waits this long for one of jemalloc's own, whose thread may have lost its core.
-const PURGE_WAIT: Duration = Duration::from_millis(2);
-const PURGE_TRIES: usize = 1000;
-
 static INSTALLED: AtomicBool = AtomicBool::new(false);
 static WATCH: OnceLock<Watch> = OnceLock::new();
 
@@ -233,6 +229,15 @@ pub fn forget_code() {
     }
 }
 
+/// Returns once the pages that earlier work has freed no longer keep the process past the full line.
+///
+/// [`excess`] takes them to be in use while a background thread is giving them back.
+pub fn await_freed_pages() {
+    if let Some(watch) = WATCH.get().filter(|it| it.measure() > it.lines.full) {
+        watch.purge_to(watch.lines.full, Watch::measure);
+    }
+}
+
 /// By how much `bytes` more would carry the process past `line`, were free pages given back.
 /// They are not, since each would soon be needed again, at the price of a fault.
 pub fn excess(bytes: usize, line: usize) -> usize {
@@ -313,7 +318,7 @@ impl Watch {
             _ => bytes + resident,
         };
         if expected(self.measure()) > self.lines.crowded()
-            && expected(self.purge(Self::measure)) > self.lines.stop
+            && expected(self.purge()) > self.lines.stop
         {
             self.drop_code();
         }
@@ -323,8 +328,7 @@ impl Watch {
         if self.measure() <= self.lines.limit(Priority::Gradual) {
             return false;
         }
-        let limit = self.lines.limit(Priority::Essential);
-        let with_code = self.purge_to(limit, Self::measure);
+        let (with_code, limit) = (self.purge(), self.lines.limit(Priority::Essential));
         if with_code > self.lines.stop {
             self.drop_code();
         }
@@ -353,36 +357,30 @@ impl Watch {
         resident
     }
 
-    /// Purges until free pages are not what keeps `measure` above `line`, and returns its last value.
+    /// As [`Self::purge`], but a result above `line` is never due to free pages.
     ///
-    /// jemalloc silently skips an arena that another thread is purging, as its background thread
-    /// does a little at a time. So one purge may give back nothing at all.
+    /// jemalloc silently skips an arena that one of its background threads is purging, and counts the
+    /// pages of that purge nowhere. The only way to wait for those threads is to stop them.
     fn purge_to(&self, line: usize, measure: fn(&Self) -> usize) -> usize {
-        let mut measured = self.purge(measure);
-        for _ in 0..PURGE_TRIES {
-            if measured <= line {
-                break;
-            }
-            // A little of what counts as free can never be purged.
-            if Heap::now().free < (measured - line).max(LARGE_BYTES) {
-                // Another thread may have purged it since the measurement.
-                return self.between_purges(|| measure(self));
-            }
-            std::thread::sleep(PURGE_WAIT);
-            measured = self.purge(measure);
-        }
-        measured
-    }
-
-    /// Asks the allocator to give all free pages back to the system, and then calls `measure`.
-    fn purge(&self, measure: fn(&Self) -> usize) -> usize {
-        // jemalloc's name for all arenas is 4096.
-        let name = c"arena.4096.purge".as_ptr();
+        use tikv_jemalloc_ctl::background_thread;
         self.between_purges(|| {
-            // SAFETY: the name ends in a zero, and this control reads and writes no value.
-            unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), null_mut(), 0) };
+            purge_arenas();
+            let measured = measure(self);
+            if measured <= line || background_thread::read() != Ok(true) {
+                return measured;
+            }
+            let _ = background_thread::write(false);
+            purge_arenas();
+            // If they cannot start, the threads that allocate do their work.
+            let _ = background_thread::write(true);
             measure(self)
         })
+    }
+
+    /// Asks for all free pages to go back to the system, and returns what is still resident.
+    fn purge(&self) -> usize {
+        self.between_purges(purge_arenas);
+        self.measure()
     }
 
     fn between_purges<T>(&self, work: impl FnOnce() -> T) -> T {
@@ -399,6 +397,13 @@ impl Watch {
             unsafe { libc::madvise(code.start as *mut _, code.len(), libc::MADV_DONTNEED) };
         }
     }
+}
+
+fn purge_arenas() {
+    // jemalloc's name for all arenas is 4096.
+    let name = c"arena.4096.purge".as_ptr();
+    // SAFETY: the name ends in a zero, and this control reads and writes no value.
+    unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), null_mut(), 0) };
 }
 
 struct Heap {
