@@ -82,7 +82,9 @@ enum PortalState {
     Empty,
     Bound(Statement, Vec<Parameter>),
     Open(Answer),
+    /// It has run, and its tag is still to be sent.
     Done(String),
+    Spent,
 }
 
 impl Connection {
@@ -174,7 +176,7 @@ impl Connection {
     pub(super) async fn describe(&mut self, describe: Describe) -> Result<()> {
         let name = describe.name.unwrap_or_default();
         self.session.begin_statement();
-        if describe.target_type == TARGET_TYPE_BYTE_STATEMENT {
+        if is_statement(describe.target_type)? {
             let statement = self.prepared.get(&name).and_then(|it| it.statement.as_ref());
             self.lend_portal(statement.and_then(Statement::cursor).map(String::from)).await?;
             let described = self.describe_statement(&name).await;
@@ -239,7 +241,15 @@ impl Connection {
             PortalState::Empty | PortalState::Bound(..) => {
                 self.outbox.push(EmptyQueryResponse::new());
             }
-            PortalState::Done(tag) => self.outbox.push(CommandComplete::new(tag.clone())),
+            PortalState::Done(tag) => {
+                self.outbox.push(CommandComplete::new(std::mem::take(tag)));
+                portal.state = PortalState::Spent;
+            }
+            PortalState::Spent => {
+                self.session.check_usable(None)?;
+                let message = format!("portal \"{name}\" cannot be run");
+                return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message));
+            }
             PortalState::Open(answer) => {
                 let formats = Format::expand(&portal.format_codes, answer.schema().fields().len())?;
                 let sent = self.send_rows(answer, &formats, most.unwrap_or(u64::MAX)).await?;
@@ -298,7 +308,7 @@ impl Connection {
 
     pub(super) async fn close(&mut self, close: Close) -> Result<()> {
         let name = close.name.unwrap_or_default();
-        if close.target_type == TARGET_TYPE_BYTE_STATEMENT {
+        if is_statement(close.target_type)? {
             self.prepared.remove(&name);
         } else {
             self.close_portal(&name).await;
@@ -352,6 +362,15 @@ impl Connection {
         if self.session.fetch(&name, 0).is_err() {
             self.portals.insert(name, portal);
         }
+    }
+}
+
+/// Whether a `Describe` or a `Close` is for a statement, and not for a portal.
+fn is_statement(target: u8) -> Result<bool> {
+    match target {
+        TARGET_TYPE_BYTE_STATEMENT => Ok(true),
+        TARGET_TYPE_BYTE_PORTAL => Ok(false),
+        _ => Err(violation(format!("invalid message subtype {target}"))),
     }
 }
 
