@@ -8,6 +8,8 @@ use pivotwell_protocol::Result;
 use crate::{Catalog, Durability, Period, Transaction, values};
 
 const HOME: &str = "home";
+/// A random number that each backup and each restore draws anew.
+pub(crate) const COPY: &str = "copy";
 /// No database has it.
 const NOWHERE: u64 = i64::MAX as u64;
 
@@ -37,10 +39,16 @@ impl Catalog {
 pub(crate) fn uproot(db: &Transaction) -> Result<()> {
     // A coordinator that has slept through this must not find the commits that it has seen.
     db.execute("DELETE FROM commits", &[])?;
+    // It lacks what sessions have recorded since it was made.
+    set_counter(db, COPY, rand::random::<u64>() >> 1)?;
     note(db, NOWHERE)
 }
 
 fn note(db: &Transaction, home: u64) -> Result<()> {
+    set_counter(db, HOME, home)
+}
+
+fn set_counter(db: &Transaction, name: &str, value: u64) -> Result<()> {
     let sql = "INSERT INTO counters VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET value = $2";
-    db.execute(sql, &values![HOME, home]).map(drop)
+    db.execute(sql, &values![name, value]).map(drop)
 }

@@ -45,7 +45,7 @@ pub use backup::{back_up, restore};
 pub use contents::{Contents, Written, conflict, is_conflict, keys_conflict};
 pub use counts::{Count, Health};
 pub use database::address::has_password;
-pub use database::{PATIENCE, Period, unproven};
+pub use database::{PATIENCE, Period, missing_commit, unproven};
 pub use database::{SQLITE_WRITER_COMMAND, patiently, serve_as_sqlite_writer};
 pub use history::{
     AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedProfile, Shown,
@@ -55,6 +55,7 @@ pub use manifests::{
     Rounding, SignOfLife, disks_changed, is_uncommitted,
 };
 pub use ownership::{Coordinator, DISTINCT_IDS, LEASE, Member, Roll, Unfinished};
+pub use passes::RecordedPasses;
 pub use recorder::QueryChange;
 pub use replica_records::ReplicaRecord;
 pub use replica_set::RecordedSet;

@@ -27,7 +27,7 @@ const KEY: &str = "archive";
 /// A counter that is there from an upgrade until the next backup.
 pub(crate) const BACKUPS_LACK_KEY: &str = "backups lack the key";
 const LINEAGE: &str = "lineage";
-const RECOVERIES: &str = "recoveries";
+pub(crate) const RECOVERIES: &str = "recoveries";
 const COUNTERS: [&str; 4] = [REVISION, "tables", "views", "users"];
 /// Columns of `tables`.
 const SCHEMA: usize = 4;

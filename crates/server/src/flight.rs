@@ -9,6 +9,7 @@
 //! handle carries its text and values, and a ticket names a query and a row.
 
 mod actions;
+mod call;
 mod client;
 pub mod contract;
 mod cork;
@@ -22,6 +23,7 @@ mod pass;
 mod prepared;
 mod results;
 mod service;
+mod transactions;
 mod visit;
 
 use std::sync::Arc;
@@ -46,12 +48,18 @@ const CALLS_AT_ONCE: u32 = 128;
 pub struct Server {
     engine: Arc<Engine>,
     results: Results,
+    shown_passes: pass::ShownPasses,
     shutdown: CancellationToken,
 }
 
 impl Server {
     pub fn new(engine: Arc<Engine>, shutdown: CancellationToken) -> Self {
-        Self { engine, results: Results::new(shutdown.clone()), shutdown }
+        Self {
+            engine,
+            results: Results::new(shutdown.clone()),
+            shown_passes: Arc::default(),
+            shutdown,
+        }
     }
 
     /// Serves clients until the shutdown, then ends their statements.

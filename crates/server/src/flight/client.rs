@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, TimeUnit};
 use hyper::header::{HeaderMap, USER_AGENT};
-use pivotwell_coordinator::session::{JDBC_WRITES, Session, Statement};
+use pivotwell_coordinator::session::{JDBC_WRITES, Statement};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::contract::USER_HEADER;
+use super::flight_session::Turn;
 use super::pass::Carried;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -21,6 +22,8 @@ enum Library {
     Jdbc,
     /// An earlier JDBC driver, ADBC for Java or `FlightSqlClient`: their headers are the same.
     Java,
+    /// The one driver behind ADBC for Python, Go, C and R.
+    Adbc,
     Other,
 }
 
@@ -48,6 +51,7 @@ impl Client {
         let library = match agent {
             _ if agent.contains("JDBC Flight SQL Driver") => Library::Jdbc,
             _ if agent.contains("grpc-java") => Library::Java,
+            _ if agent.contains("ADBC Flight SQL Driver") => Library::Adbc,
             _ if agent.contains("tonic") && headers.contains_key(USER_HEADER) => Library::Shell,
             _ => Library::Other,
         };
@@ -58,6 +62,12 @@ impl Client {
     /// Many libraries repeat the pass of their login for ever, and ignore those of later replies.
     pub fn takes_every_pass(self) -> bool {
         self.library == Library::Shell
+    }
+
+    /// ADBC has one transaction at a time. It expects a prepared statement to run in that, wherever it
+    /// was prepared.
+    pub fn is_adbc(self) -> bool {
+        self.library == Library::Adbc
     }
 
     /// `is_unlike_jdbc` says that the call has a form that Arrow's JDBC driver never sends.
@@ -87,11 +97,12 @@ impl Client {
 
 impl Restrictions {
     /// Comes before the first statement of a text runs.
-    pub fn check_writes(self, session: &Session, text: &[Statement]) -> Result<()> {
+    pub fn check_writes(self, session: &Turn, text: &[Statement]) -> Result<()> {
         // The JDBC driver never calls `BeginTransaction`, so a client that has is another.
         if !self.may_be_jdbc
             || session.allows_jdbc_writes()
-            || session.is_in_drivers_block()
+            || session.drivers_block().is_some()
+            || session.is_beside_block()
             || !text.iter().any(Statement::is_transactional_write)
         {
             return Ok(());
