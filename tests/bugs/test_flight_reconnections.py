@@ -200,12 +200,12 @@ def test_k79_a_setting_does_not_pass_between_connections(proxy):
 def test_k79_drivers_that_began_with_one_pass_each_keep_their_own(db, proxy, sharing):
     with sharing(autocommit=False) as first, sharing(autocommit=True) as second:
         with first.cursor() as one, second.cursor() as two:
-            one.executescript("INSERT INTO t VALUES (2)")
+            one.executemany("INSERT INTO t VALUES (?)", [[2]])
             two.executescript("SET timezone = 'Asia/Tokyo'")
             proxy.cut()
             assert zone_after(second) == "Asia/Tokyo"
             with pytest.raises(adbc.Error, match="25P02"):
-                one.executescript("INSERT INTO t VALUES (3)")
+                one.execute("INSERT INTO t VALUES (3)")
         first.rollback()
         assert zone_after(first) == "UTC"
     assert keys(db) == [1]
@@ -235,12 +235,17 @@ def test_k79_a_transaction_that_two_connections_took_writes_for_does_not_commit(
 
 def with_a_block_of_adbc(proxy: Proxy, stack: contextlib.ExitStack):
     connection = stack.enter_context(adbc.connect(f"grpc://{proxy.address}"))
-    return stack.enter_context(connection.cursor()).executescript, connection.commit, ""
+    cursor = stack.enter_context(connection.cursor())
+    return lambda a: cursor.executemany("INSERT INTO t VALUES (?)", [[a]]), connection.commit
 
 
 def with_a_block_of_sql(proxy: Proxy, _):
     client = Bare(proxy, "ada", "x")
-    return client.run, partial(client.run, "COMMIT"), "BEGIN;"
+
+    def insert(a: int) -> None:
+        client.run(f"{'BEGIN;' * (a == 1)} INSERT INTO t VALUES ({a})")
+
+    return insert, partial(client.run, "COMMIT")
 
 
 @pytest.mark.parametrize("connect", [with_a_block_of_adbc, with_a_block_of_sql])
@@ -257,9 +262,9 @@ def test_rec1_a_record_that_the_catalog_lost_splits_no_transaction(tmp_path, con
 
         assert rows_or_none(cluster, "CREATE TABLE t (a int)") == []
         proxy = Proxy(cluster.addresses["flight"])
-        run, commit, begin = connect(proxy, stack)
+        insert, commit = connect(proxy, stack)
         cluster.postgres.lag() if fault == "failover" else tool("backup", "--to", backup)
-        run(f"{begin} INSERT INTO t VALUES (1)")
+        insert(1)
         if fault == "failover":
             cluster.postgres.fail_over()
         else:
@@ -269,10 +274,24 @@ def test_rec1_a_record_that_the_catalog_lost_splits_no_transaction(tmp_path, con
             cluster.restart(cluster.coordinator)
         assert recovered(cluster, "SELECT count(*) FROM t") == [(0,)]
         proxy.cut()
-        for step in partial(run, "INSERT INTO t VALUES (2)"), commit:
+        for step in partial(insert, 2), commit:
             with pytest.raises((adbc.Error, ArrowException), match=r"25P02|55000"):
                 step()
         assert rows_or_none(cluster, "SELECT * FROM t") == []
+
+
+@pytest.mark.parametrize("is_told", [False, True])
+def test_rec1_a_driver_goes_on_after_rolling_a_lost_transaction_back(db, proxy, is_told):
+    with adbc.connect(f"grpc://{proxy.address}") as connection:
+        zone_after(connection, "INSERT INTO t VALUES (2)")
+        proxy.cut()
+        if is_told:
+            with pytest.raises(adbc.Error, match="25P02"):
+                zone_after(connection)
+        connection.rollback()
+        zone_after(connection, "INSERT INTO t VALUES (3)")
+        connection.commit()
+    assert keys(db) == [1, 3]
 
 
 def test_rec1_a_restart_of_the_database_costs_a_client_one_error_at_most(tmp_path):
