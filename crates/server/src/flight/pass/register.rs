@@ -174,3 +174,51 @@ impl Newcomer<'_> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LOST: Option<(u64, Remains)> = Some((0, Remains::Lost { is_chained: false }));
+
+    fn pass(issuer: i64) -> Carried {
+        Carried { version: Version { issuer, ..Version::default() }, ..Carried::default() }
+    }
+
+    /// For a session whose client repeats the login's pass.
+    fn enter(register: &mut Register, state: Carried, began_after: u64) {
+        register.enter(Entry { state, parent: 0, shown: 0, is_shared: false }, began_after);
+        *register = Register::read(&register.text());
+    }
+
+    fn next_session(register: &Register, forgotten_before: Option<i64>) -> Carried {
+        let found = RecordedPasses { text: None, continuity: String::new(), forgotten_before };
+        register.resolve(&pass(0), &found, &Newcomer::default())
+    }
+
+    #[test]
+    fn k67_a_session_that_was_replaced_overwrites_no_record() {
+        let mut register = Register::default();
+        enter(&mut register, Carried { transaction: LOST, ..pass(1) }, 0);
+        enter(&mut register, pass(0), 0);
+        assert_eq!(next_session(&register, None).transaction, LOST);
+    }
+
+    #[test]
+    fn a_client_that_reconnects_often_keeps_its_last_settings() {
+        let mut register = Register::default();
+        for number in 0..100 {
+            let settings = vec![("application_name".to_owned(), number.to_string())];
+            let state = Carried { settings: settings.clone(), ..pass(number) };
+            enter(&mut register, state, number as u64);
+            let next = next_session(&register, None);
+            assert_eq!((next.settings, next.has_lost_settings), (settings, false));
+        }
+    }
+
+    #[test]
+    fn rec1_a_record_that_may_have_been_deleted_is_doubted() {
+        assert!(next_session(&Register::default(), Some(1)).has_lost_settings);
+        assert!(!next_session(&Register::default(), Some(-2 * SKEW_MICROS)).has_lost_settings);
+    }
+}
