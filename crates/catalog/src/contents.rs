@@ -91,6 +91,9 @@ pub(crate) enum Edit {
         if_exists: bool,
     },
     Users(UserChange),
+    /// A statement has found nothing to do. Its success rests on earlier commits, which no replica may
+    /// have yet, so it commits and is confirmed like any other.
+    Idle,
     /// A statement that wrote has read this table, as of `revision` or later.
     Read {
         table: Arc<Table>,
@@ -182,6 +185,15 @@ impl Contents {
         self.tables.get(name).map_or_else(view, |table| Meaning::Table(table.id))
     }
 
+    /// Whether `edit` drops something that is not there, and need not be.
+    pub(crate) fn is_idle(&self, edit: &Edit) -> bool {
+        match edit {
+            Edit::DropTable { name, if_exists: true } => !self.tables.contains_key(name),
+            Edit::DropView { name, if_exists: true } => !self.views.contains_key(name),
+            _ => false,
+        }
+    }
+
     /// After an error it may have applied a part.
     pub(crate) fn apply(&mut self, edit: &Edit) -> Result<()> {
         match edit {
@@ -253,6 +265,7 @@ impl Contents {
             }
             Edit::Require(premise) => premise(self)?,
             Edit::DropView { .. }
+            | Edit::Idle
             | Edit::Expect { .. }
             | Edit::MostCopies { .. }
             | Edit::Read { .. }

@@ -142,10 +142,8 @@ impl Catalog {
 
     /// Drops all of the tables or none. A missing one is an error, unless `if_exists`.
     pub fn drop_tables(&self, names: &[String], if_exists: bool) -> Result<()> {
-        self.refresh()?;
         let names = BTreeSet::from_iter(names).into_iter();
-        let names = names.filter(|name| !if_exists || self.table(name).is_some());
-        self.edit(Vec::from_iter(names.map(|it| Edit::DropTable { name: it.clone(), if_exists })))
+        self.edit(names.map(|name| Edit::DropTable { name: name.clone(), if_exists }))
     }
 
     /// Stores what `ANALYZE` has just found, and the time.

@@ -80,6 +80,7 @@ impl Uncommitted {
 
     /// What `edit` rests on, if it is made now, at `revision`.
     fn premises(&self, edit: &Edit, now: &Contents, revision: u64) -> Vec<Edit> {
+        let rests_on_now = self.scope == Scope::Several && !now.is_idle(edit);
         if let Some(name) = edit.redefined_table() {
             let since = self.edits.iter().rev().take_while(|it| it.redefined_table() != Some(name));
             let reads = since.filter_map(|it| match it {
@@ -88,7 +89,7 @@ impl Uncommitted {
                 }
                 _ => None,
             });
-            let seen = (self.scope == Scope::Several).then(|| (now.meaning(name), revision));
+            let seen = rests_on_now.then(|| (now.meaning(name), revision));
             let expect = |(meaning, revision)| Edit::Expect {
                 name: name.to_owned(),
                 meaning,
@@ -97,7 +98,7 @@ impl Uncommitted {
             return reads.last().or(seen).map(expect).into_iter().collect();
         }
         let names = match edit {
-            _ if self.scope != Scope::Several => &[][..],
+            _ if !rests_on_now => &[][..],
             Edit::DropView { name, .. } => std::slice::from_ref(name),
             Edit::Users(change) => change.granted_relations(),
             _ => &[],
@@ -207,7 +208,10 @@ impl Catalog {
         uncommitted.rebase(committed)?;
         let Some((base, mut now)) = uncommitted.shown.take() else { return Ok(()) };
         let applied = edits.into_iter().try_for_each(|edit| {
-            for edit in uncommitted.premises(&edit, &now, revision).into_iter().chain([edit]) {
+            let premises = uncommitted.premises(&edit, &now, revision);
+            // It must not drop what another transaction gives that name later.
+            let edit = if now.is_idle(&edit) { Edit::Idle } else { edit };
+            for edit in premises.into_iter().chain([edit]) {
                 now.apply(&edit)?;
                 uncommitted.edits.push(edit);
             }
@@ -230,13 +234,18 @@ impl Catalog {
         self.1.as_ref().is_some_and(|it| !it.lock().edits.iter().all(Edit::is_premise))
     }
 
-    /// Whether all of its changes only lock users out.
+    /// For a statement that would have changed something, had there been anything to do.
+    pub fn note_idle_statement(&self) -> Result<()> {
+        self.edit([Edit::Idle])
+    }
+
+    /// Whether it locks users out, and changes nothing else.
     pub fn only_withdraws_access(&self) -> bool {
-        let withdraws = |edit: &Edit| match edit {
-            Edit::Users(change) => change.withdraws_access(),
-            _ => edit.is_premise(),
-        };
-        self.1.as_ref().is_some_and(|it| it.lock().edits.iter().all(withdraws))
+        let Some(uncommitted) = self.1.as_ref().map(|it| it.lock()) else { return false };
+        let withdraws = |edit: &Edit| matches!(edit, Edit::Users(it) if it.withdraws_access());
+        let edits = || uncommitted.edits.iter();
+        edits().any(withdraws)
+            && edits().all(|it| withdraws(it) || it.is_premise() || matches!(it, Edit::Idle))
     }
 
     /// A point to [roll back to](Self::roll_back_to).

@@ -95,9 +95,7 @@ impl Catalog {
 
     /// Drops all of the views or none. A missing one is an error, unless `if_exists`.
     pub fn drop_views(&self, names: &[String], if_exists: bool) -> Result<()> {
-        self.refresh()?;
-        let (names, views) = (BTreeSet::from_iter(names).into_iter(), self.views()?);
-        let names = names.filter(|name| !if_exists || views.contains_key(*name));
+        let names = BTreeSet::from_iter(names).into_iter();
         self.edit(names.map(|name| Edit::DropView { name: name.clone(), if_exists }))
     }
 }

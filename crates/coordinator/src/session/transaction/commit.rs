@@ -56,6 +56,9 @@ impl Session {
                 Ok(outcome) => self.apply_assignments(&statement.command, outcome).await,
                 failed => failed,
             };
+            if outcome.is_ok() && statement.is_transactional_write() {
+                outcome = self.commit_even_if_idle().await.and(outcome);
+            }
             let write = self.unrecorded.take();
             let is_done = matches!(outcome, Ok(Outcome::Done(_)));
             let commits = is_done && is_last && !self.in_transaction();
@@ -99,6 +102,15 @@ impl Session {
                 return outcome;
             }
             self.back_off(began.elapsed(), tries).await?;
+        }
+    }
+
+    /// A statement that finds nothing to do, as with `IF EXISTS`, vouches for another's change.
+    async fn commit_even_if_idle(&self) -> Result<()> {
+        let catalog = self.tables().catalog().clone();
+        match catalog.has_changes() {
+            true => Ok(()),
+            false => self.engine.threads.finish(async move { catalog.note_idle_statement() }).await,
         }
     }
 
