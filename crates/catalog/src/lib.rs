@@ -62,7 +62,7 @@ pub use replica_set::RecordedSet;
 pub use statistics::{ColumnStatistics, Statistics};
 pub use tables::{Table, TableDefinition, duplicate_table};
 pub use uncommitted::{Commit, Scope};
-pub use users::{PUBLIC, Readable, User, UserChange, UserOptions, Users};
+pub use users::{Author, PUBLIC, Readable, User, UserChange, UserOptions, Users};
 pub use views::{Reads, View, Views};
 
 /// A handle on the catalog. Clones share it. Every call but [`Self::record`] blocks.

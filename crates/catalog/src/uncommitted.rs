@@ -4,6 +4,7 @@
 //! handle is dropped or its process dies. Its commit is one transaction of the database, which first
 //! checks what the edits rest on:
 //!
+//! - Its author still has the right to make them.
 //! - Each name that it changes still stands for what the transaction saw.
 //! - A table that it drops or replaces has gained no rows since then, or since a write of the
 //!   transaction read it. Otherwise confirmed rows would go that it never saw.
@@ -22,7 +23,7 @@ use crate::contents::{
 use crate::manifests::{
     Checked, check_disks, has_more_copies, has_rows_since, revise_in, save_written,
 };
-use crate::{Catalog, Table, Transaction};
+use crate::{Author, Catalog, Table, Transaction};
 
 pub(crate) struct Uncommitted {
     scope: Scope,
@@ -43,6 +44,8 @@ pub enum Scope {
 /// What only a commit's caller knows.
 #[derive(Default)]
 pub struct Commit {
+    /// `None` for the engine's own.
+    pub author: Option<Author>,
     /// Those that made its files. Their epoch must still be open, and their disks unchanged.
     pub writes: Vec<Checked>,
     /// Of the query whose end this commit is.
@@ -248,6 +251,12 @@ impl Catalog {
             && edits().all(|it| withdraws(it) || it.is_premise() || matches!(it, Edit::Idle))
     }
 
+    /// The last that the transaction gives to `user`.
+    pub fn new_verifier_of(&self, user: &str) -> Option<String> {
+        let edits = &self.1.as_ref()?.lock().edits;
+        edits.iter().rev().find_map(|it| it.password_change_of(user))?.verifier.clone()?
+    }
+
     /// A point to [roll back to](Self::roll_back_to).
     pub fn savepoint(&self) -> usize {
         self.1.as_ref().map_or(0, |it| it.lock().edits.len())
@@ -347,6 +356,7 @@ impl Catalog {
         let shared = &self.0;
         let (tables, views) = (shared.tables.within(db)?.1, shared.views.within(db)?);
         let before = Contents::new(tables, views, shared.users.within(db)?);
+        commit.author.iter().try_for_each(|it| it.check(&before.users, &uncommitted.edits))?;
         let after = uncommitted.replay(before.clone())?;
         uncommitted.check_rows(db, &after)?;
         uncommitted.check_copies(db)?;

@@ -11,7 +11,7 @@ mod token;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use pivotwell_catalog::{Catalog, PATIENCE, User, UserChange, UserOptions, Users};
+use pivotwell_catalog::{Author, Catalog, PATIENCE, User, UserChange, UserOptions, Users};
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 
 use crate::blocking::blocking;
@@ -50,6 +50,19 @@ pub struct Admission {
     recoveries: u64,
     /// It changes with the password. `None` for one who has no account.
     token_key: Option<Vec<u8>>,
+    /// See [`Author::verifier`].
+    verifier: Option<String>,
+}
+
+impl Admission {
+    pub fn author(&self, identity: &Identity) -> Author {
+        Author { identity: identity.clone(), verifier: self.verifier.clone() }
+    }
+
+    /// The session has committed, and has given its own user `verifier`, if any.
+    pub fn follow(&mut self, verifier: Option<String>) {
+        self.verifier = verifier.or(self.verifier.take());
+    }
 }
 
 /// What a client must do to be let in under some name.
@@ -196,8 +209,10 @@ impl Logins {
 
     /// For someone who has just been let in.
     pub fn admission(&self, identity: &Identity) -> Admission {
-        let token_key = self.latest().and_then(|users| token_key_of(identity, &users));
-        Admission { recoveries: self.catalog.recoveries(), token_key }
+        let users = self.latest();
+        let token_key = users.as_ref().and_then(|users| token_key_of(identity, users));
+        let verifier = users.and_then(|users| users.named(&identity.name)?.verifier.clone());
+        Admission { recoveries: self.catalog.recoveries(), token_key, verifier }
     }
 
     /// Fails if the catalog has been recovered since, and would not have let them in.

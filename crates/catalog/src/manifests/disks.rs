@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pivotwell_protocol::{DiskId, Error, Holder, Result, SqlState, WriteId, WrittenFile};
+use pivotwell_protocol::{DiskId, Error, Holder, Identity, Result, SqlState, WriteId, WrittenFile};
 
 use super::REVISION;
 use super::kept::release;
@@ -83,8 +83,9 @@ impl Catalog {
     }
 
     /// Of every disk that the worker has had. Says whether there is any.
-    pub fn set_retiring(&self, worker: &str, retiring: bool) -> Result<bool> {
+    pub fn set_retiring(&self, worker: &str, retiring: bool, by: &Identity) -> Result<bool> {
         self.commit_change(|db| {
+            self.0.users.within(db)?.current(by)?.require_admin("retire or resume a worker")?;
             let sql = "UPDATE disks SET retiring = $1, changed = $2 WHERE name = $3";
             Ok(db.execute(sql, &values![retiring, db.advance(REVISION, 1)?, worker])? > 0)
         })

@@ -1,7 +1,9 @@
 use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field, Schema};
-use pivotwell_protocol::{EpochId, File, SqlState, Stored, TableTarget, WriteId, WrittenFile};
+use pivotwell_protocol::{
+    EpochId, File, Identity, SqlState, Stored, TableTarget, WriteId, WrittenFile,
+};
 
 use super::*;
 use crate::testing::on_each_backend;
@@ -44,7 +46,7 @@ fn commit_as(catalog: &Catalog, checked: Checked, change: Change, parts: &[u64])
     let shared = files.iter().cloned().map(Arc::new).collect();
     catalog.write(change, shared, Clone::clone, Default::default())?;
     let files = catalog.written().into_keys().map(|table| (table, files.clone())).collect();
-    catalog.commit(&Commit { writes: vec![checked], term, files })
+    catalog.commit(&Commit { author: None, writes: vec![checked], term, files })
 }
 
 /// A catalog with the table `t`, of the files 1 and 2.
@@ -144,7 +146,7 @@ fn no_commit_lists_a_disk_that_has_changed_since_the_write_looked() {
         let changes: [&dyn Fn() -> Result<()>; 4] = [
             &|| catalog.note_changes_of(&[Arc::default()]),
             &|| catalog.note_changes_of(std::slice::from_ref(&successor)),
-            &|| catalog.set_retiring("", true).map(drop),
+            &|| catalog.set_retiring("", true, &Identity::trusted("ada")).map(drop),
             &|| catalog.note_disks(&[], &[DiskId::default()]),
         ];
         for change in changes {
@@ -152,7 +154,7 @@ fn no_commit_lists_a_disk_that_has_changed_since_the_write_looked() {
             change().unwrap();
             let outcome = commit_as(&catalog, checked, Change::Append(table.clone()), &[3]);
             assert_eq!(outcome, Err(disks_changed()));
-            catalog.set_retiring("", false).unwrap();
+            catalog.set_retiring("", false, &Identity::trusted("ada")).unwrap();
         }
         assert_eq!(parts(&catalog)[0], [1, 2]);
     });

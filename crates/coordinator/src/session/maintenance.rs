@@ -41,7 +41,8 @@ pub(super) const INCOMPLETE_TABLES: [&str; 2] = ["incomplete_table", "missing_fi
 
 impl Session {
     pub(super) async fn retire(&self, worker: String, retiring: bool) -> Result<&'static str> {
-        self.engine.storage.set_retiring(worker, retiring).await.map(|()| "ALTER WORKER")
+        let by = self.identity.clone();
+        self.engine.storage.set_retiring(worker, retiring, by).await.map(|()| "ALTER WORKER")
     }
 
     pub(super) async fn accept_catalog(&self) -> Result<Answer> {

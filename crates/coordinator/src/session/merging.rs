@@ -78,7 +78,7 @@ impl Engine {
         let Staged { write, unrecorded, .. } =
             self.stage_merge(tables, merge, Interrupt::default()).await?;
         let committing = self.storage.committing(catalog, Vec::from_iter(write));
-        let outcome = committing.commit(Some(unrecorded.record.owned.term)).await;
+        let outcome = committing.commit(None, Some(unrecorded.record.owned.term)).await;
         let _ = unrecorded.record(outcome.as_ref().err()).await;
         outcome
     }

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use pivotwell_catalog::is_uncommitted;
-use pivotwell_protocol::{Error, FileReply, FileRequest, Health, Inventory, Result, SqlState};
+use pivotwell_protocol::{
+    Error, FileReply, FileRequest, Health, Identity, Inventory, Result, SqlState,
+};
 use pivotwell_replication::Fate;
 
 use super::Storage;
@@ -78,7 +80,7 @@ impl Storage {
 
     /// From now on the worker is given no copies, and those that it has move to the others. Or else
     /// it takes its share again.
-    pub async fn set_retiring(&self, worker: String, retiring: bool) -> Result<()> {
+    pub async fn set_retiring(&self, worker: String, retiring: bool, by: Identity) -> Result<()> {
         self.await_disks().await?;
         if retiring {
             let worker = worker.clone();
@@ -96,7 +98,7 @@ impl Storage {
             if retiring {
                 storage.check_can_do_without(&worker)?;
             }
-            if !catalog.set_retiring(&worker, retiring)? {
+            if !catalog.set_retiring(&worker, retiring, &by)? {
                 return Err(Error::new(
                     SqlState::UNDEFINED_OBJECT,
                     format!("there is no worker \"{worker}\""),

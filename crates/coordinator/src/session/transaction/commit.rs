@@ -136,6 +136,7 @@ impl Session {
             transaction.uncommitted.terms = writes.unwrap_or_default();
         }
         outcome?;
+        self.admission.follow(self.tables().catalog().new_verifier_of(&self.identity.name));
         self.end_transaction(true).await;
         if has_changes {
             // The next round takes up new limits if this cannot.
@@ -168,10 +169,10 @@ impl Session {
             self.interrupt.guard(self.engine.storage.await_commit_quorum()).await?;
         }
         let committing = || self.engine.storage.committing(catalog.clone(), writes.clone());
+        let author = Some(self.admission.author(&self.identity));
         if transaction.kind == Kind::Statement {
-            return committing().commit(term).await;
+            return committing().commit(author, term).await;
         }
-        self.check_still_admin().await?;
         let (mut doubted, mut tries) = (Vec::<Arc<Table>>::new(), 0);
         loop {
             let (began, mut committing) = (Instant::now(), committing());
@@ -180,7 +181,7 @@ impl Session {
             for table in &doubted {
                 self.check_keys(table).await?;
             }
-            match committing.commit(term).await {
+            match committing.commit(author.clone(), term).await {
                 Err(error) if error == keys_conflict() && tries < MOST_TRIES => {}
                 outcome => return outcome,
             }
