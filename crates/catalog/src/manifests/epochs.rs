@@ -1,5 +1,6 @@
 //! What each coordinator is reading and writing, as far as deleting files is concerned.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pivotwell_protocol::{CommitId, EpochId, Error, Holder, Result};
@@ -113,12 +114,23 @@ impl Catalog {
         })
     }
 
-    /// Closes the epochs of which these are still the `last` signs.
+    /// Closes the epochs of which these are still the `last` signs. That has no commit id, so it
+    /// justifies no deletion before [`Self::commit_closures`].
     pub fn close_silent_epochs(&self, last: &[SignOfLife]) -> Result<()> {
         let sql = format!("UPDATE epochs SET closed = 1 WHERE id = $1 AND {SIGN_OF_LIFE} = $2");
         self.database().write_rows(Durability::Soon, |db| {
             db.execute_each(&sql, last.iter().map(|it| values![it.epoch.0 as i64, it.sign]))
                 .map(drop)
+        })
+    }
+
+    /// Makes a commit at which these epochs are closed. Once a quorum has it, no catalog in which they are
+    /// open can confirm a write of theirs, be it a standby that lags or a second primary.
+    pub fn commit_closures(&self, closed: &BTreeSet<EpochId>) -> Result<()> {
+        self.commit_change(|db| {
+            let epochs = read_epochs(db)?;
+            let is_closed = |id| epochs.0.get(id).is_some_and(|it| it.closed);
+            closed.iter().all(is_closed).then_some(()).ok_or_else(unproven)
         })
     }
 

@@ -59,6 +59,7 @@ impl Committing {
                         if !is_current || self.catalog.recoveries() != recoveries {
                             break Err(doubt);
                         }
+                        self.secure().await.map_err(|_| doubt)?;
                     }
                     // A replica that was not asked may yet have the first try.
                     Err(error) if is_in_doubt => {
@@ -80,7 +81,10 @@ impl Committing {
             let catalog = self.catalog.clone();
             match self.storage.blocking(move |_| catalog.commit(&commit)).await {
                 Err(error) if error == disks_changed() => self.secure().await?,
-                Err(error) if error == unproven() => self.storage.await_catalog().await?,
+                Err(error) if error == unproven() => {
+                    self.storage.await_catalog().await?;
+                    self.secure().await?
+                }
                 outcome => return outcome,
             }
         }

@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use pivotwell_catalog::is_uncommitted;
 use pivotwell_protocol::{
-    Error, FileReply, FileRequest, Health, Identity, Inventory, Result, SqlState,
+    CommitId, DiskId, Error, FileId, FileReply, FileRequest, Health, Identity, Inventory, Result,
+    SqlState,
 };
-use pivotwell_replication::Fate;
+use pivotwell_replication::{Epochs, Fate, ReplicaSet};
 
 use super::Storage;
 
@@ -75,6 +76,33 @@ impl Storage {
         match Vec::from_iter(silent) {
             silent if silent.is_empty() || !self.is_keeper() => Ok(()),
             silent => catalog.close_silent_epochs(&silent),
+        }
+    }
+
+    /// For a round that is about to delete `strays`. A coordinator that was taken for dead may live, and
+    /// commit some of them to another copy of the database. So this commits first, and returns that
+    /// commit, which a quorum must have before any file goes. If no quorum serves, such files stay.
+    pub(super) fn fence_writers(
+        &self,
+        strays: &mut Vec<(DiskId, FileId)>,
+        epochs: &Epochs,
+        set: &ReplicaSet,
+    ) -> Result<Option<CommitId>> {
+        let was_given_up = |file: FileId| {
+            let (write, activity) = (file.write, || &epochs.0[&file.write.epoch].activity);
+            epochs.fate(file) == Fate::Delete
+                && (write.number >= activity().next_write
+                    || activity().open.contains(&write.number))
+        };
+        if !self.0.disk_registry.borrow().serves_a_quorum(set) {
+            strays.retain(|&(_, file)| !was_given_up(file));
+        }
+        let given_up = strays.iter().filter(|(_, file)| was_given_up(*file));
+        match BTreeSet::from_iter(given_up.map(|(_, file)| file.write.epoch)) {
+            closed if closed.is_empty() => Ok(None),
+            closed => {
+                self.0.catalog.commit_closures(&closed).map(|()| self.0.catalog.last_commit())
+            }
         }
     }
 

@@ -203,11 +203,13 @@ impl Storage {
         let (entries, files): (Vec<_>, Vec<_>) =
             file_states(&manifests, &epochs, asked.revision).unzip();
         let survey = Survey { disks: &disks, files: &files, underway: &asked.underway };
-        let plan = pivotwell_replication::plan(&survey);
+        let mut plan = pivotwell_replication::plan(&survey);
         self.record(&plan, &entries, &asked, &manifests, &set)?;
         self.note_reconciled(&asked, &*catalog.manifests()?, &set);
         errands.more = !plan.relistings.is_empty();
         if asked.keeper {
+            errands.commit =
+                self.fence_writers(&mut plan.strays, &epochs, &set)?.or(errands.commit);
             errands.add_removals(&plan, &epochs);
             errands.transfers = self.routes(&plan, &entries, &manifests);
             errands.transfers.extend(self.salvages(&survey, &entries, &manifests));
