@@ -8,6 +8,8 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use pivotwell_protocol::{Error, Result, SqlState};
 use ring::digest;
@@ -15,6 +17,7 @@ use ring::digest;
 use crate::database::{address, log, postgres, sqlite};
 use crate::history::forget_running_queries;
 use crate::home::uproot;
+use crate::late_commits::is_confirmed;
 use crate::manifests::{REVISION, begin_backup, end_backup};
 use crate::ownership::LEASE;
 use crate::replica_records::{BACKUPS_LACK_KEY, make_key};
@@ -24,10 +27,15 @@ use crate::{Catalog, Database, Durability, Row, Transaction, Value, migrations, 
 const PAGE_BYTES: u64 = 4096;
 const PAGES_AT: u64 = 28;
 const PIECE_BYTES: u64 = 1 << 20;
+/// A cluster that has no quorum must be backed up all the same.
+const FOR_A_QUORUM: Duration = Duration::from_secs(10);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
 
 /// Replaces the file `to`, all at once. The files that it names are kept, whatever becomes of their
 /// tables, until two more backups have been made.
-pub fn back_up(location: &str, to: &Path) -> Result<()> {
+///
+/// Says whether the catalog's replicas know of it. Otherwise they are told once a quorum serves again.
+pub fn back_up(location: &str, to: &Path) -> Result<bool> {
     check_replaceable(to)?;
     if address::is_path(location) {
         check_is_catalog(location.as_ref())?;
@@ -45,6 +53,8 @@ pub fn back_up(location: &str, to: &Path) -> Result<()> {
     // A catalog that has just been upgraded has no key yet, and its replicas will need one.
     let began =
         catalog.write(Durability::Now, |db| make_key(db).and_then(|()| begin_backup(db)))?;
+    // Before the copy, so that the backup has this commit too, and is current.
+    let is_replicated = await_replicas(&catalog, began);
     let revision = write_backup(&catalog, to, began);
     catalog.write(Durability::Now, |db| end_backup(db, began, revision.clone().ok()))?;
     let sql = "DELETE FROM counters WHERE name = $1";
@@ -52,7 +62,24 @@ pub fn back_up(location: &str, to: &Path) -> Result<()> {
         .and_then(|_| {
             catalog.write(Durability::Now, |db| db.execute(sql, &values![BACKUPS_LACK_KEY]))
         })
-        .map(drop)
+        .map(|_| is_replicated)
+}
+
+/// Gives a coordinator that runs the time to have a quorum confirm the write of `revision`.
+fn await_replicas(catalog: &Database, revision: u64) -> bool {
+    let began = Instant::now();
+    loop {
+        match catalog.read(|db| Ok((is_confirmed(db, revision)?, running_coordinator(db)?))) {
+            Ok((false, Some(_))) if began.elapsed() < FOR_A_QUORUM => sleep(BETWEEN_LOOKS),
+            found => return found.is_ok_and(|(is_confirmed, _)| is_confirmed),
+        }
+    }
+}
+
+fn running_coordinator(db: &Transaction) -> Result<Option<String>> {
+    let sql =
+        "SELECT name FROM coordinators WHERE gone = 0 AND renewed_at > now_micros() - $1 LIMIT 1";
+    db.value(sql, &values![LEASE])
 }
 
 impl Catalog {
@@ -125,11 +152,9 @@ pub fn restore(from: &Path, location: &str) -> Result<()> {
 /// A coordinator that runs would keep what it has read, such as its users. The lease of one that was
 /// just killed is waited out.
 fn check_unused(catalog: &Database) -> Result<()> {
-    let alive =
-        "SELECT name FROM coordinators WHERE gone = 0 AND renewed_at > now_micros() - $1 LIMIT 1";
-    let running = || catalog.read(|db| db.value::<String>(alive, &values![LEASE]));
+    let running = || catalog.read(running_coordinator);
     if running()?.is_some() {
-        std::thread::sleep(LEASE);
+        sleep(LEASE);
     }
     let Some(name) = running()? else { return Ok(()) };
     let message = format!("the coordinator {name} is using the catalog {}", catalog.place());

@@ -14,6 +14,7 @@ mod database;
 pub mod encoding;
 mod history;
 mod home;
+mod late_commits;
 mod lease;
 mod manifests;
 mod migrations;
@@ -22,6 +23,7 @@ mod passes;
 mod recorder;
 mod replica_records;
 mod replica_set;
+mod reset_at_start;
 mod statistics;
 mod tables;
 #[cfg(test)]
@@ -85,6 +87,7 @@ struct Shared {
     is_shared: AtomicBool,
     /// The last that this process has opened.
     epoch: Mutex<EpochId>,
+    reset_at_start: Mutex<Option<reset_at_start::ResetAtStart>>,
 }
 
 impl Catalog {
@@ -107,6 +110,7 @@ impl Catalog {
             member,
             is_shared: AtomicBool::new(false),
             epoch: Mutex::default(),
+            reset_at_start: Mutex::default(),
         });
         Ok(Self(shared, None))
     }

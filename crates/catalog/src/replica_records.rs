@@ -114,7 +114,14 @@ impl Catalog {
             all.as_ref().ok_or_else(unreadable)?;
         }
         let all = all.ok_or_else(unreadable)?;
-        let has_changed = self.database().write(Durability::Now, |db| all.save(db))?;
+        let has_changed = self.database().write(Durability::Now, |db| {
+            let has_changed = all.save(db)?;
+            if has_changed {
+                crate::manifests::keep_for_lost_backups(db)?;
+                self.repeat_reset(db)?;
+            }
+            Ok(has_changed)
+        })?;
         if has_changed {
             self.withdraw_proof();
         }

@@ -161,7 +161,7 @@ impl Users {
         Cached::new(VERSION, Self::load)
     }
 
-    fn load(db: &Transaction) -> Result<Self> {
+    pub(crate) fn load(db: &Transaction) -> Result<Self> {
         let all = "SELECT id, name, verifier, admin, reads_all, token_key, ended_tokens FROM users";
         let users = db.map(all, &[], |row| {
             let (id, name, verifier) = (row.get(0)?, row.get(1)?, row.get(2)?);

@@ -116,24 +116,20 @@ impl Logins {
 
     /// Makes `admin` an administrator with this password, whatever they were before.
     async fn ensure_admin(&self, password: &str) -> Result<()> {
-        let (users, name) = (self.users().await?, FIRST_USER.to_owned());
-        let present = users.named(FIRST_USER);
-        let fits = |it: Verifier| it.accepts(&it.client_key(password));
-        if present.is_some_and(|user| user.admin && verifier_of(user).is_some_and(fits)) {
-            return Ok(());
-        }
         let verifier = Some(Some(Verifier::stored_form(password)?));
-        let options = UserOptions { verifier, admin: Some(true) };
-        let change = match present {
-            Some(_) => UserChange::Alter { name, options },
-            None => UserChange::Create { name, options },
+        let (options, password) =
+            (UserOptions { verifier, admin: Some(true) }, password.to_owned());
+        let reset = move |users: &Users| {
+            let (name, options) = (FIRST_USER.to_owned(), options.clone());
+            let fits = |it: Verifier| it.accepts(&it.client_key(&password));
+            match users.named(FIRST_USER) {
+                Some(user) if user.admin && verifier_of(user).is_some_and(fits) => None,
+                Some(_) => Some(UserChange::Alter { name, options }),
+                None => Some(UserChange::Create { name, options }),
+            }
         };
         let catalog = self.catalog.clone();
-        match blocking(move || catalog.change_users(&change)).await {
-            // Another coordinator is starting too.
-            Err(error) if error.state == SqlState::DUPLICATE_OBJECT => Ok(()),
-            outcome => outcome,
-        }
+        blocking(move || catalog.reset_at_start(Arc::new(reset))).await
     }
 
     pub async fn challenge(&self, peer: Peer, name: &str) -> Result<Challenge> {

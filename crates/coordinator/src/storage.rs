@@ -15,6 +15,7 @@
 mod catalog_replicas;
 mod committing;
 mod disk_registry;
+mod late_commits;
 mod local_record;
 mod locating;
 mod maintenance;
@@ -151,6 +152,7 @@ impl Storage {
         tokio::spawn(storage.clone().keep_reporting());
         tokio::spawn(storage.clone().keep_proving());
         tokio::spawn(storage.clone().keep_replicas());
+        tokio::spawn(storage.clone().make_late_commits());
         tokio::spawn(storage.clone().follow_workers());
         tokio::spawn(storage.clone().run_rounds());
         Ok(storage)

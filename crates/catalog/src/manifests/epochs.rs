@@ -11,7 +11,7 @@ use super::{REVISION, decode, encode};
 use crate::database::{SYNCS, repeated, unproven};
 use crate::history::forget_running_queries;
 use crate::replica_records::begin_lineage;
-use crate::{Catalog, Durability, Transaction, replica_set, values};
+use crate::{Catalog, Durability, Transaction, late_commits, replica_set, values};
 
 /// When a coordinator last reported, and last renewed its lease.
 const SIGN_OF_LIFE: &str = "heard_at
@@ -73,7 +73,7 @@ impl Catalog {
     fn add_commit_id(&self, db: &Transaction) -> Result<Option<CommitId>> {
         let Some(tried) = self.0.commit_ids.lock().tried else {
             // Without an id, a replica could not tell a catalog that lacks this change.
-            return begin_lineage(db).map(|()| None);
+            return late_commits::request(db).and_then(|_| begin_lineage(db)).map(|()| None);
         };
         let mut id = CommitId { revision: db.advance(REVISION, 1)?, epoch: tried.epoch };
         let sql =

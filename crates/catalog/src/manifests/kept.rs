@@ -8,7 +8,7 @@ use pivotwell_protocol::{Result, TableTarget, WriteId, WrittenFile};
 
 use super::changes::add;
 use super::{Entry, Layout, Manifest, Manifests, REVISION, encode};
-use crate::{Catalog, Transaction, values};
+use crate::{Catalog, Transaction, late_commits, values};
 
 /// The files of so many of the latest backups are kept.
 const BACKUPS_KEPT: u64 = 2;
@@ -92,7 +92,7 @@ pub(super) fn release(db: &Transaction, writes: impl IntoIterator<Item = WriteId
 
 /// From now on, keeps every file that a backup could name. Returns what to end it with.
 pub(crate) fn begin_backup(db: &Transaction) -> Result<u64> {
-    let began = db.advance(REVISION, 1)?;
+    let began = late_commits::request(db)?;
     db.execute("INSERT INTO backups VALUES ($1, NULL)", &values![began]).map(|_| began)
 }
 
@@ -103,7 +103,18 @@ pub(crate) fn end_backup(db: &Transaction, began: u64, revision: Option<u64>) ->
     db.execute_each("INSERT INTO backups VALUES ($1, $1)", revision.map(|it| values![it]))?;
     let sql = "DELETE FROM backups WHERE $1 <= (
                    SELECT count(*) FROM backups later
-                   WHERE later.latest IS NOT NULL AND later.earliest > backups.earliest
+                   WHERE later.latest = later.earliest AND later.earliest > backups.earliest
                )";
     db.execute(sql, &values![BACKUPS_KEPT]).map(drop)
+}
+
+/// For a recovery. The replicas may know that a backup has begun, and not whether it has ended. It names
+/// no file that comes later, and does not count as one of the last two.
+pub(crate) fn keep_for_lost_backups(db: &Transaction) -> Result<()> {
+    let sql = "UPDATE backups SET latest = $1 WHERE latest IS NULL";
+    let revision = db.counter(REVISION)?;
+    db.execute(sql, &values![revision])?;
+    // Nor do they know of one that was made since their last commit, while nothing could commit.
+    let sql = "INSERT INTO backups SELECT $1 - 1, $1 WHERE EXISTS (SELECT 1 FROM backups)";
+    db.execute(sql, &values![revision]).map(drop)
 }
