@@ -29,6 +29,7 @@ mod tables;
 #[cfg(test)]
 mod testing;
 mod uncommitted;
+mod unreadable;
 mod users;
 mod views;
 

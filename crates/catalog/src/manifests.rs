@@ -197,8 +197,10 @@ fn catch_up(db: &Transaction, old: &Manifests) -> Result<Manifests> {
             &values![id, since],
             read_entry,
         )?);
-        let layout =
-            read_layout(row.get(4)?, &row.get::<bytes::Bytes>(5)?).map_err(Error::internal)?;
+        // Its table is unreadable too then, and its files are still looked after.
+        let copies = row.get(4)?;
+        let layout = read_layout(copies, &row.get::<bytes::Bytes>(5)?)
+            .unwrap_or_else(|_| Layout { copies, ..Layout::default() });
         let (name, dropped, appended) = (row.get(6)?, row.get(3)?, row.get(7)?);
         tables.insert(id, Arc::new(Manifest { name, layout, changed, appended, dropped, entries }));
     }

@@ -8,8 +8,9 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::contents::{Contents, Edit, conflict};
-use crate::statistics::{decode_schema, encode_schema};
-use crate::{Cached, Catalog, Transaction, values};
+use crate::statistics::decode_schema;
+use crate::unreadable::{encode_checked, stand_in};
+use crate::{Cached, Catalog, Row, Transaction, values};
 
 const VERSION: &str = "views";
 
@@ -34,22 +35,26 @@ pub type Views = BTreeMap<String, View>;
 
 pub(crate) const fn cache() -> Cached<Views> {
     Cached::new(VERSION, |db| {
-        let views = db.map(
-            "SELECT name, owner, definition, query, schema, reads FROM views",
-            &[],
-            |row| {
-                let (name, owner, definition) = (row.get(0)?, row.get(1)?, row.get(2)?);
-                Ok(View {
-                    name,
-                    owner,
-                    definition,
-                    query: row.get(3)?,
-                    schema: decode_schema(&row.get::<Vec<u8>>(4)?)?,
-                    reads: serde_json::from_str(&row.get::<String>(5)?).map_err(Error::internal)?,
-                })
-            },
-        )?;
+        let all = "SELECT name, owner, definition, query, schema, reads FROM views";
+        let views = db.map(all, &[], read_view)?;
         Ok(views.into_iter().map(|view| (view.name.clone(), view)).collect())
+    })
+}
+
+fn read_view(row: &Row) -> Result<View> {
+    let name: String = row.get(0)?;
+    let decode = || -> Result<_> {
+        let reads = serde_json::from_str(&row.get::<String>(5)?).map_err(Error::internal)?;
+        Ok((decode_schema(&row.get::<Vec<u8>>(4)?)?, reads))
+    };
+    let (schema, reads) = decode().unwrap_or_else(|cause| (stand_in(&name, &cause), Reads::new()));
+    Ok(View {
+        name,
+        owner: row.get(1)?,
+        definition: row.get(2)?,
+        query: row.get(3)?,
+        schema,
+        reads,
     })
 }
 
@@ -62,6 +67,7 @@ impl Catalog {
     /// Fails with [`SqlState::DUPLICATE_TABLE`] if the name is a table's, or a view's that it is not
     /// told to `replace`.
     pub fn create_view(&self, view: &View, replace: bool) -> Result<()> {
+        encode_checked(&view.name, &view.schema)?;
         let seen = self.contents()?;
         let read: Vec<_> = view.reads.keys().cloned().collect();
         let are_as_seen = move |now: &Contents| {
@@ -121,8 +127,14 @@ pub(crate) fn save(db: &Transaction, before: &Arc<Views>, after: &Arc<Views>) ->
     db.execute_each("DELETE FROM views WHERE name = $1", gone.map(|view| values![view.name]))?;
     for view in after.values().filter(|view| before.get(&view.name) != Some(view)) {
         let View { name, owner, definition, query, schema, reads } = view;
-        let row =
-            values![name, owner, definition, query, encode_schema(schema)?, encode_reads(reads)?];
+        let row = values![
+            name,
+            owner,
+            definition,
+            query,
+            encode_checked(name, schema)?,
+            encode_reads(reads)?
+        ];
         db.execute("INSERT INTO views VALUES ($1, $2, $3, $4, $5, $6)", &row)?;
     }
     db.advance(VERSION, 1).map(drop)

@@ -169,6 +169,7 @@ impl Tables {
         let catalog = &self.0.catalog;
         loop {
             let named = names.iter().filter_map(|name| catalog.table(name));
+            named.clone().try_for_each(|it| it.definition.check_readable())?;
             let (stored, external): (Vec<_>, Vec<_>) =
                 named.partition(|it| it.definition.is_stored());
             let mut pinned =
@@ -221,6 +222,7 @@ impl Tables {
     }
 
     pub(crate) async fn count_files(&self, table: Arc<Table>) -> Result<Option<FileCounts>> {
+        table.definition.check_readable()?;
         if table.definition.is_stored() {
             let tables = self.clone();
             return self.off_the_runtime(move |_| tables.count_stored(&table).map(Some)).await;

@@ -56,7 +56,9 @@ impl Engine {
     fn merges(&self, known: HashMap<i64, u64>) -> Result<(Vec<Merge>, HashMap<i64, u64>)> {
         let catalog = self.catalog();
         let (manifests, mut merges, mut tidy) = (catalog.manifests()?, Vec::new(), HashMap::new());
-        for table in catalog.tables() {
+        for table in
+            catalog.tables().into_iter().filter(|it| it.definition.check_readable().is_ok())
+        {
             let Some(manifest) = manifests.tables.get(&table.id) else { continue };
             let readable = manifest.files().filter(|entry| !entry.holders.is_empty());
             let sizes = readable.map(|Entry { id, description, .. }| {

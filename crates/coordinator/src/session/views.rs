@@ -5,7 +5,7 @@
 //! checked on the names that a statement itself has, so a view reads with its owner's rights.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::TableReference;
@@ -139,13 +139,17 @@ pub fn used_by(
     users: &Users,
     reader: &Identity,
 ) -> Result<UsedViews> {
-    UsedViews::of(query, &Namespace { views, users, reader })
+    let namespace = Namespace { views, users, reader, unreadable: OnceLock::new() };
+    let used = UsedViews::of(query, &namespace);
+    namespace.unreadable.into_inner().map_or(used, Err)
 }
 
 struct Namespace<'a> {
     views: &'a Views,
     users: &'a Users,
     reader: &'a Identity,
+    /// Of the first view that was asked for, and whose row the catalog cannot decode.
+    unreadable: OnceLock<Error>,
 }
 
 impl Relations for Namespace<'_> {
@@ -153,8 +157,9 @@ impl Relations for Namespace<'_> {
         if let Some(query) = pg_catalog::view(schema, name) {
             return Some(Definition::BuiltIn(query));
         }
-        let View { query, schema, reads, .. } =
+        let view @ View { query, schema, reads, .. } =
             self.views.get(name).filter(|_| is_public(schema))?;
+        view.check_readable().map_err(|error| self.unreadable.set(error).ok()).ok()?;
         let names = |columns: &[(String, String)]| columns.iter().map(|it| it.0.clone()).collect();
         let reads = reads.iter().map(|(name, columns)| (name.clone(), names(columns))).collect();
         Some(Definition::Stored(StoredView {

@@ -85,9 +85,13 @@ impl Tables {
     {
         let tables = match &statement.table_name {
             Some(name) => vec![self.0.catalog.existing_table(&parse_name(name)?)?],
-            None => self.0.catalog.tables(),
+            None => {
+                let all = self.0.catalog.tables().into_iter();
+                all.filter(|it| it.definition.check_readable().is_ok()).collect()
+            }
         };
         for table in tables {
+            table.definition.check_readable()?;
             self.grow(&table).await;
             let table = self.0.catalog.table(&table.definition.name).unwrap_or(table);
             // The columns that are listed are analyzed, with all the others.

@@ -82,5 +82,8 @@ impl Tables {
 }
 
 pub(super) fn can_grow(table: &TableDefinition) -> bool {
-    matches!(table.format, Format::Parquet { .. }) && !table.declared && !table.is_stored()
+    matches!(table.format, Format::Parquet { .. })
+        && !table.declared
+        && !table.is_stored()
+        && table.check_readable().is_ok()
 }

@@ -45,6 +45,7 @@ impl Tables {
     /// A table that can be written to. It may wait for the catalog.
     pub fn stored_table(&self, name: &str) -> Result<(Arc<Table>, Layout)> {
         let table = self.0.catalog.existing_table(name)?;
+        table.definition.check_readable()?;
         let layout = self.0.catalog.layout(&table)?.ok_or_else(|| {
             Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a stored table"))
                 .with_hint("Only a table that CREATE TABLE made can be written to.")
