@@ -10,6 +10,8 @@ import subprocess
 from pathlib import Path
 
 import psycopg
+import pyarrow
+import pyarrow.parquet
 import pytest
 
 from harness import disks, flight, paths
@@ -462,3 +464,51 @@ def test_p49_a_write_waits_for_a_worker_that_is_slower_to_restart_than_its_coord
         concurrent.futures.wait([writing], 5)
         cluster.restart(late)
         assert writing.result() == []
+
+
+def nested(depth: int) -> pyarrow.Table:
+    value = 1
+    for _ in range(depth):
+        value = {"reply": value}
+    return pyarrow.table({"id": [2], "thread": [value]})
+
+
+@pytest.mark.parametrize("depth", [61, 70])
+def test_sto1_columns_that_could_not_be_read_back_are_not_committed(cluster, tmp_path, depth):
+    (folder := tmp_path / "events").mkdir()
+    create = f"CREATE EXTERNAL TABLE {{}} STORED AS PARQUET LOCATION '{folder}'"
+    pyarrow.parquet.write_table(pyarrow.table({"id": [1]}), folder / "a.parquet")
+    run(cluster, create.format("events"))
+    pyarrow.parquet.write_table(nested(depth), folder / "b.parquet", store_schema=False)
+    assert state_of(cluster, "SELECT id FROM events") == "54000"
+    assert state_of(cluster, create.format("again")) == "54000"
+    run(cluster, create.format("ids (id BIGINT)"))
+    assert run(cluster, "SELECT sum(id) FROM ids") == [(3,)]
+    (folder / "b.parquet").unlink()
+    assert run(cluster, "SELECT * FROM events, t") == [(1, 1)]
+
+
+def test_sto1_a_row_that_cannot_be_read_fails_only_its_own_name(cluster):
+    damages = {
+        "a": "tables SET schema = x'ffffffff0800000001020304050607'",
+        "b": "tables SET format = x'7f'",
+        "c": "stored_tables SET rules = x'7f'",
+        "v": "views SET schema = x'ffffffff0800000001020304050607'",
+        "w": "views SET reads = '{'",
+    }
+    run(cluster, ";".join(f"CREATE TABLE {name} AS SELECT 1 AS n" for name in "abc"))
+    run(cluster, ";".join(f"CREATE VIEW {name} AS SELECT n FROM t" for name in "vw"))
+    run(cluster, "CREATE VIEW above AS SELECT n FROM v")
+    cluster.stop()
+    with contextlib.closing(sqlite3.connect(cluster.catalog)) as catalog, catalog:
+        for name, damage in (damages | {"t": "tables SET statistics = x'ff'"}).items():
+            catalog.execute(f"UPDATE {damage} WHERE name = '{name}'")
+    cluster.start()
+    for name in [*damages, "above"]:
+        assert state_of(cluster, f"SELECT count(*) FROM {name}") == "XX001"
+    assert state_of(cluster, "INSERT INTO c VALUES (2)") == "XX001"
+    run(cluster, "INSERT INTO t VALUES (2); ANALYZE; SELECT * FROM information_schema.columns")
+    assert run(cluster, "SELECT count(*) FROM system.tables WHERE kind <> 'view'") == [(4,)]
+    run(cluster, "DROP TABLE a, b; DROP VIEW v CASCADE; CREATE OR REPLACE TABLE c AS SELECT 3 AS n")
+    run(cluster, "CREATE OR REPLACE VIEW w AS SELECT n FROM t UNION SELECT n FROM c")
+    assert run(cluster, "SELECT sum(n) FROM w") == [(6,)]

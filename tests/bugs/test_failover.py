@@ -2,6 +2,8 @@
 
 import concurrent.futures
 import contextlib
+from pathlib import Path
+from urllib.parse import urlsplit
 
 import psycopg
 import pyarrow
@@ -12,6 +14,7 @@ from harness import disks, flight
 from harness.cluster import Cluster, Node, wait_until
 from harness.postgres import Postgres
 from harness.preload import preloading
+from harness.proxy import Proxy
 from tests.bugs import test_recovery
 from tests.bugs.test_storage import run
 
@@ -280,3 +283,70 @@ def test_p48_disks_that_are_newer_than_the_standby_can_vouch_for_it(tmp_path):
         postgres.fail_over()
         cluster.start()
         assert run(cluster, "SELECT n FROM t") == [(1,)]
+
+
+def folder_of(postgres: Postgres) -> Path:
+    with psycopg.connect(postgres.url) as database:
+        return Path(database.execute("SHOW data_directory").fetchone()[0])
+
+
+@contextlib.contextmanager
+def commit_held_up(postgres: Postgres, commit):
+    """Runs the block while `commit` has checked its files, and waits for the database."""
+    with psycopg.connect(postgres.url) as database:
+        database.execute("LOCK TABLE tables IN EXCLUSIVE MODE")
+        pool = concurrent.futures.ThreadPoolExecutor()
+        committing = pool.submit(commit)
+        pool.shutdown(wait=False)
+        waits = "SELECT 1 FROM pg_locks WHERE NOT granted AND relation = 'tables'::regclass"
+        wait_until(lambda: database.execute(waits).fetchall(), "the commit")
+        yield committing
+
+
+def test_sto2_a_failover_does_not_let_a_write_commit_whose_file_is_deleted(tmp_path):
+    with started(tmp_path) as (cluster, postgres):
+        sleeper = cluster.coordinators[1]
+        writer = cluster.connect(sleeper)
+        writer.execute("CREATE TABLE t AS SELECT 1 AS n")
+        writer.execute("BEGIN; INSERT INTO t VALUES (2)")
+        with commit_held_up(postgres, writer.commit) as committing:
+            sleeper.pause()
+        postgres.lag()
+        wait_until(lambda: len(disks.copy_counts(cluster.workers)) == 1, "the deletion")
+        postgres.fail_over()
+        sleeper.resume()
+        assert committing.exception()
+        wait_until(lambda: ask(cluster, sleeper, test_recovery.RECOVER) == [], "a recovery")
+        assert ask(cluster, sleeper, "SELECT n FROM t") == [(1,)]
+
+
+def test_gap2_a_new_primary_confirms_no_write_whose_file_the_old_one_has_deleted(tmp_path):
+    with started(tmp_path) as (cluster, old), contextlib.closing(Postgres()) as new:
+        moved, address = cluster.coordinators[1], urlsplit(old.url).netloc.split("@")[1]
+        proxy = Proxy(address)
+        at = next(at for at, word in enumerate(moved.command) if word.startswith("--catalog"))
+        moved.command[at : at + 2] = ["--catalog", old.url.replace(address, proxy.address)]
+        cluster.restart(moved)
+        await_service(cluster, moved)
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        standby = folder_of(new).with_name("standby")
+        new.crash()
+        old.lag()
+        folder_of(old).with_name("standby").rename(standby)
+        new.fail_over()
+        proxy._target = ("127.0.0.1", urlsplit(new.url).port)
+        proxy.cut()
+        with psycopg.connect(old.url, autocommit=True) as database:
+            open_epochs = "SELECT count(*) FROM epochs WHERE closed = 0"
+            wait_until(lambda: database.execute(open_epochs).fetchone() == (1,), "the closing")
+
+        with psycopg.connect(new.url) as database, concurrent.futures.ThreadPoolExecutor() as pool:
+            database.execute("LOCK TABLE tables IN EXCLUSIVE MODE")
+            insert = pool.submit(ask, cluster, moved, "INSERT INTO t VALUES (2)")
+            # The old primary's coordinator looks for orphans every second.
+            concurrent.futures.wait([insert], timeout=3)
+            database.commit()
+            concurrent.futures.wait([insert], timeout=3)
+            has_its_file = len(disks.copy_counts(cluster.workers)) >= 2
+            moved.kill()
+        assert has_its_file or insert.result() != []

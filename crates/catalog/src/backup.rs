@@ -17,7 +17,7 @@ use ring::digest;
 use crate::database::{address, log, postgres, sqlite};
 use crate::history::forget_running_queries;
 use crate::home::uproot;
-use crate::late_commits::is_confirmed;
+use crate::late_commits::{is_confirmed, request};
 use crate::manifests::{REVISION, begin_backup, end_backup};
 use crate::ownership::LEASE;
 use crate::replica_records::{BACKUPS_LACK_KEY, make_key};
@@ -56,7 +56,10 @@ pub fn back_up(location: &str, to: &Path) -> Result<bool> {
     // Before the copy, so that the backup has this commit too, and is current.
     let is_replicated = await_replicas(&catalog, began);
     let revision = write_backup(&catalog, to, began);
-    catalog.write(Durability::Now, |db| end_backup(db, began, revision.clone().ok()))?;
+    catalog.write(Durability::Now, |db| {
+        // Files may go on the strength of this.
+        end_backup(db, began, revision.clone().ok())?.then(|| request(db)).transpose()
+    })?;
     let sql = "DELETE FROM counters WHERE name = $1";
     revision
         .and_then(|_| {
@@ -233,7 +236,7 @@ fn write_backup(catalog: &Database, to: &Path, began: u64) -> Result<u64> {
         let revision = source.counter(REVISION)?;
         backup.write(Durability::Now, |target| {
             copy(source, target)?;
-            end_backup(target, began, Some(revision)).map(|()| revision)
+            end_backup(target, began, Some(revision)).map(|_| revision)
         })
     })?;
     // The last connection to close moves the log into the file.

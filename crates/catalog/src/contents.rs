@@ -154,6 +154,10 @@ impl Edit {
         )
     }
 
+    pub fn changes_nothing(&self) -> bool {
+        self.is_premise() || matches!(self, Self::Idle)
+    }
+
     /// The name whose table it makes or removes.
     pub fn redefined_table(&self) -> Option<&str> {
         match self {

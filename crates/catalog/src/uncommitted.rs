@@ -237,6 +237,11 @@ impl Catalog {
         self.1.as_ref().is_some_and(|it| !it.lock().edits.iter().all(Edit::is_premise))
     }
 
+    /// Whether none of its statements has found anything to do.
+    pub fn is_idle(&self) -> bool {
+        self.1.as_ref().is_none_or(|it| it.lock().edits.iter().all(Edit::changes_nothing))
+    }
+
     /// For a statement that would have changed something, had there been anything to do.
     pub fn note_idle_statement(&self) -> Result<()> {
         self.edit([Edit::Idle])
@@ -247,8 +252,7 @@ impl Catalog {
         let Some(uncommitted) = self.1.as_ref().map(|it| it.lock()) else { return false };
         let withdraws = |edit: &Edit| matches!(edit, Edit::Users(it) if it.withdraws_access());
         let edits = || uncommitted.edits.iter();
-        edits().any(withdraws)
-            && edits().all(|it| withdraws(it) || it.is_premise() || matches!(it, Edit::Idle))
+        edits().any(withdraws) && edits().all(|it| withdraws(it) || it.changes_nothing())
     }
 
     /// The last that the transaction gives to `user`.

@@ -96,8 +96,9 @@ pub(crate) fn begin_backup(db: &Transaction) -> Result<u64> {
     db.execute("INSERT INTO backups VALUES ($1, NULL)", &values![began]).map(|_| began)
 }
 
-/// `revision` is the one that the backup has, unless it failed.
-pub(crate) fn end_backup(db: &Transaction, began: u64, revision: Option<u64>) -> Result<()> {
+/// `revision` is the one that the backup has, unless it failed. Says whether an older backup has
+/// thereby lapsed, whose files may be in no table any more.
+pub(crate) fn end_backup(db: &Transaction, began: u64, revision: Option<u64>) -> Result<bool> {
     db.advance(REVISION, 1)?;
     db.execute("DELETE FROM backups WHERE earliest = $1 AND latest IS NULL", &values![began])?;
     db.execute_each("INSERT INTO backups VALUES ($1, $1)", revision.map(|it| values![it]))?;
@@ -105,7 +106,9 @@ pub(crate) fn end_backup(db: &Transaction, began: u64, revision: Option<u64>) ->
                    SELECT count(*) FROM backups later
                    WHERE later.latest = later.earliest AND later.earliest > backups.earliest
                )";
-    db.execute(sql, &values![BACKUPS_KEPT]).map(drop)
+    let kept = "SELECT id FROM stored_tables WHERE id >= 0 AND dropped IS NOT NULL
+                UNION ALL SELECT table_id FROM stored_files WHERE replaced IS NOT NULL LIMIT 1";
+    Ok(db.execute(sql, &values![BACKUPS_KEPT])? > 0 && db.value::<i64>(kept, &[])?.is_some())
 }
 
 /// For a recovery. The replicas may know that a backup has begun, and not whether it has ended. It names

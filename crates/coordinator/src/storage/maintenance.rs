@@ -38,6 +38,8 @@ impl Storage {
         let (epochs, manifests) = (catalog.epochs()?, catalog.manifests()?);
         // Only a query's first owner pins its files.
         let has_all_pins = !catalog.roll()?.has_query_in_transit();
+        // The replicas must first know which backups are still kept.
+        let may_purge = has_all_pins && catalog.late_commit_wanted().is_none();
         let mut ended = Vec::new();
         for (&table, manifest) in &manifests.tables {
             let oldest_read = epochs.oldest_read(table);
@@ -47,7 +49,7 @@ impl Storage {
                     ended.extend((epochs.fate(first.id) != Fate::Wait).then_some(first.id.write));
                     false
                 }
-                Some(_) => has_all_pins && manifest.entries().any(is_spent),
+                Some(_) => may_purge && manifest.entries().any(is_spent),
                 None => manifest.dropped.is_some_and(|at| at <= oldest_read),
             };
             if has_spent {

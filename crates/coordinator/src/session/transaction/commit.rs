@@ -33,8 +33,10 @@ impl Session {
         is_last: bool,
     ) -> Result<Outcome> {
         let is_control = matches!(statement.command, Command::Transaction(_));
-        let is_alone =
-            is_last && !is_control && !self.in_transaction() && !self.has_uncommitted_changes();
+        // Its own commit also serves the statements before it that found nothing to do.
+        let is_first_change = !self.has_uncommitted_changes()
+            || statement.is_transactional_write() && self.tables().catalog().is_idle();
+        let is_alone = is_last && !is_control && !self.in_transaction() && is_first_change;
         match &mut self.transaction {
             Some(open) => open.times.statement = chrono::Utc::now(),
             None => self.begin_implicitly(),
