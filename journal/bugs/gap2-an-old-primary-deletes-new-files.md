@@ -4,8 +4,13 @@
 
 **Found by** an independent test with two primaries.
 
-**Cause.** That of [sto2](sto2-a-closed-epoch-taken-back.md), which also has the fix.
+**Cause.** That of [sto2](sto2-a-closed-epoch-taken-back.md), whose fix makes it safe.
 
-**Left.** Whichever side commits first wins. If that is the old primary, the insert is not confirmed, and the new primary's catalog is stale or has parted.
+**Fix.** With that alone, the old primary's commit beat any insert that took a second, and the new primary parted from the replicas. So the keeper also
+waits until it has found no new file of that epoch for 10 s.
+
+**Cost.** The files of a dead coordinator's writes may stay some seconds longer.
+
+**Left.** A write that makes no file for 10 s loses to the old primary. It is not confirmed, and the new primary must be recovered.
 
 **Tests.** `test_gap2_…` in `tests/bugs/test_failover.py`.

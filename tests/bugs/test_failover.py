@@ -320,7 +320,7 @@ def test_sto2_a_failover_does_not_let_a_write_commit_whose_file_is_deleted(tmp_p
         assert ask(cluster, sleeper, "SELECT n FROM t") == [(1,)]
 
 
-def test_gap2_a_new_primary_confirms_no_write_whose_file_the_old_one_has_deleted(tmp_path):
+def test_gap2_an_old_primary_deletes_no_file_that_the_new_one_is_committing(tmp_path):
     with started(tmp_path) as (cluster, old), contextlib.closing(Postgres()) as new:
         moved, address = cluster.coordinators[1], urlsplit(old.url).netloc.split("@")[1]
         proxy = Proxy(address)
@@ -346,7 +346,5 @@ def test_gap2_a_new_primary_confirms_no_write_whose_file_the_old_one_has_deleted
             # The old primary's coordinator looks for orphans every second.
             concurrent.futures.wait([insert], timeout=3)
             database.commit()
-            concurrent.futures.wait([insert], timeout=3)
-            has_its_file = len(disks.copy_counts(cluster.workers)) >= 2
-            moved.kill()
-        assert has_its_file or insert.result() != []
+        assert insert.result() == []
+        assert ask(cluster, moved, "SELECT sum(n) FROM t") == [(3,)]

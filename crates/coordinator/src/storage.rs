@@ -35,7 +35,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pivotwell_catalog::{Catalog, Period, ReplicaRecord, SignOfLife, unproven};
-use pivotwell_protocol::{EpochId, QueryId, Result};
+use pivotwell_protocol::{EpochId, FileId, QueryId, Result};
 use pivotwell_replication::{Activity, MOST_REPLICAS, Transfer};
 use pivotwell_transport::flight::Client;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -95,6 +95,8 @@ struct Shared {
     salvaged: Mutex<BTreeMap<Transfer, Instant>>,
     /// The last of each other coordinator, and when it was first seen.
     signs_of_life: Mutex<HashMap<SignOfLife, Instant>>,
+    /// The files that are in no table, and when the keeper first found each.
+    uncommitted_files: Mutex<HashMap<FileId, Instant>>,
     round_wanted: Notify,
 }
 
@@ -140,6 +142,7 @@ impl Storage {
             underway,
             salvaged: Mutex::default(),
             signs_of_life: Mutex::default(),
+            uncommitted_files: Mutex::default(),
             round_wanted,
         }));
         storage.begin_epoch()?;

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use pivotwell_catalog::is_uncommitted;
+use pivotwell_catalog::{Manifests, is_uncommitted};
 use pivotwell_protocol::{
-    CommitId, DiskId, Error, FileId, FileReply, FileRequest, Health, Identity, Inventory, Result,
-    SqlState,
+    CommitId, DiskId, EpochId, Error, FileId, FileReply, FileRequest, Health, Identity, Inventory,
+    Result, SqlState,
 };
 use pivotwell_replication::{Epochs, Fate, ReplicaSet};
 
@@ -83,11 +83,13 @@ impl Storage {
 
     /// For a round that is about to delete `strays`. A coordinator that was taken for dead may live, and
     /// commit some of them to another copy of the database. So this commits first, and returns that
-    /// commit, which a quorum must have before any file goes. If no quorum serves, such files stay.
+    /// commit, which a quorum must have before any file goes. Such files stay while no quorum serves,
+    /// and while more of them keep coming, which shows that their coordinator lives.
     pub(super) fn fence_writers(
         &self,
         strays: &mut Vec<(DiskId, FileId)>,
         epochs: &Epochs,
+        manifests: &Manifests,
         set: &ReplicaSet,
     ) -> Result<Option<CommitId>> {
         let was_given_up = |file: FileId| {
@@ -96,9 +98,13 @@ impl Storage {
                 && (write.number >= activity().next_write
                     || activity().open.contains(&write.number))
         };
-        if !self.0.disk_registry.borrow().serves_a_quorum(set) {
-            strays.retain(|&(_, file)| !was_given_up(file));
-        }
+        let held = manifests.tables.iter().filter(|(id, _)| is_uncommitted(**id));
+        let held = held.flat_map(|(_, it)| it.entries()).map(|entry| entry.id);
+        let writing = self.epochs_with_new_files(strays.iter().map(|it| it.1).chain(held));
+        let has_quorum = self.0.disk_registry.borrow().serves_a_quorum(set);
+        strays.retain(|&(_, it)| {
+            !was_given_up(it) || has_quorum && !writing.contains(&it.write.epoch)
+        });
         let given_up = strays.iter().filter(|(_, file)| was_given_up(*file));
         match BTreeSet::from_iter(given_up.map(|(_, file)| file.write.epoch)) {
             closed if closed.is_empty() => Ok(None),
@@ -106,6 +112,15 @@ impl Storage {
                 self.0.catalog.commit_closures(&closed).map(|()| self.0.catalog.last_commit())
             }
         }
+    }
+
+    /// Those of which one of these `uncommitted` files has only lately been found.
+    fn epochs_with_new_files(&self, uncommitted: impl Iterator<Item = FileId>) -> HashSet<EpochId> {
+        let mut found = self.0.uncommitted_files.lock();
+        *found =
+            uncommitted.map(|it| (it, found.get(&it).copied().unwrap_or(Instant::now()))).collect();
+        let new = found.iter().filter(|(_, at)| at.elapsed() < SILENT_COORDINATOR);
+        new.map(|(file, _)| file.write.epoch).collect()
     }
 
     /// From now on the worker is given no copies, and those that it has move to the others. Or else

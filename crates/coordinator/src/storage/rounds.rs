@@ -209,7 +209,7 @@ impl Storage {
         errands.more = !plan.relistings.is_empty();
         if asked.keeper {
             errands.commit =
-                self.fence_writers(&mut plan.strays, &epochs, &set)?.or(errands.commit);
+                self.fence_writers(&mut plan.strays, &epochs, &manifests, &set)?.or(errands.commit);
             errands.add_removals(&plan, &epochs);
             errands.transfers = self.routes(&plan, &entries, &manifests);
             errands.transfers.extend(self.salvages(&survey, &entries, &manifests));

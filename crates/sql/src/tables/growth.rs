@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::datatypes::SchemaRef;
 use pivotwell_catalog::{Catalog, Table, TableDefinition};
-use pivotwell_protocol::{Error, Format, Result};
+use pivotwell_protocol::{Error, Format, Result, SqlState};
 
 use super::footer::Footer;
 use super::listing::Columns;
@@ -50,6 +50,9 @@ impl Growth {
                 catalog.refresh().and(revised)
             };
             let revised = tokio::task::spawn_blocking(revise).await.map_err(Error::internal)?;
+            if revised.as_ref().is_err_and(|it| it.state == SqlState::PROGRAM_LIMIT_EXCEEDED) {
+                return revised;
+            }
             self.times.fetch_add(1, Relaxed);
             match self.catalog.table(&table.definition.name).filter(|it| it.id == table.id) {
                 // Another statement may have been first, with other columns or other types.
