@@ -7,12 +7,13 @@
 **Cause.** A backup's row had no commit id, and reached the replicas only with the next change.
 
 **Fix.** `backup` asks for a commit, by a counter. A coordinator makes it once it has a proof and a quorum. `backup` waits for that before it copies, so the copy is current.
-The end of a backup asks too if an older one's files may then go, and they wait for it. A backup that was made while nothing could commit names the files
-of the last commit. So a recovery keeps those as if there were one, if the cluster has any backups.
+The end of a backup asks too if an older one's files may then go, and they wait for it.
 
-**Cost.** A backup takes a commit, so all earlier ones need `RECOVER CATALOG`. It waits up to 10 s for a cluster that has no quorum. After a recovery, the room of a
-table that is then dropped comes back only after two backups.
+**Cost.** A backup takes a commit, so all earlier ones need `RECOVER CATALOG`. It waits up to 10 s for a cluster that has no quorum.
 
 **Considered.** `backup` could commit by itself. But one that a timer starts between a restore and its recovery would part the catalog from its replicas.
+
+**Left.** A backup of a stopped cluster is forgotten if an older one is restored before the next start, since nothing in the cluster knows of it. A first version
+had each recovery keep all files as if there were such a backup. `test_p16_no_write_is_lost_…` then failed, since merged files never went.
 
 **Tests.** `test_ops11_…` in `tests/bugs/test_confirmations.py`.

@@ -82,6 +82,9 @@ def test_ops11_the_last_backup_keeps_its_files_through_a_recovery(tmp_path, cata
         before = records(cluster.workers[0])
         tuesday = back_up(cluster, "tuesday")
         assert (records(cluster.workers[0]) != before) == is_running
+        if not is_running:
+            cluster.start()
+            wait_until(lambda: records(cluster.workers[0]) != before, "a record")
         lose_catalog(cluster, monday)
         run(cluster, RECOVER)
         run(cluster, "DROP TABLE t")

@@ -30,7 +30,7 @@ pub use self::disks::{Checked, disks_changed};
 pub use self::epochs::SignOfLife;
 pub(crate) use self::epochs::{CommitIds, add_epochs, read_epochs};
 pub use self::kept::is_uncommitted;
-pub(crate) use self::kept::{begin_backup, end_backup, keep_for_lost_backups};
+pub(crate) use self::kept::{begin_backup, close_open_backups, end_backup};
 use crate::{Catalog, Row, Transaction, values};
 
 pub(crate) const REVISION: &str = "storage";

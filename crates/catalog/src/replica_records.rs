@@ -117,7 +117,7 @@ impl Catalog {
         let has_changed = self.database().write(Durability::Now, |db| {
             let has_changed = all.save(db)?;
             if has_changed {
-                crate::manifests::keep_for_lost_backups(db)?;
+                crate::manifests::close_open_backups(db)?;
                 self.repeat_reset(db)?;
             }
             Ok(has_changed)

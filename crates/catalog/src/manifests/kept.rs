@@ -113,11 +113,7 @@ pub(crate) fn end_backup(db: &Transaction, began: u64, revision: Option<u64>) ->
 
 /// For a recovery. The replicas may know that a backup has begun, and not whether it has ended. It names
 /// no file that comes later, and does not count as one of the last two.
-pub(crate) fn keep_for_lost_backups(db: &Transaction) -> Result<()> {
+pub(crate) fn close_open_backups(db: &Transaction) -> Result<()> {
     let sql = "UPDATE backups SET latest = $1 WHERE latest IS NULL";
-    let revision = db.counter(REVISION)?;
-    db.execute(sql, &values![revision])?;
-    // Nor do they know of one that was made since their last commit, while nothing could commit.
-    let sql = "INSERT INTO backups SELECT $1 - 1, $1 WHERE EXISTS (SELECT 1 FROM backups)";
-    db.execute(sql, &values![revision]).map(drop)
+    db.execute(sql, &values![db.counter(REVISION)?]).map(drop)
 }
