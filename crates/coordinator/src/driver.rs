@@ -197,7 +197,7 @@ impl Driver {
 
     /// Ends a term from outside its session, whose next read gets the error.
     pub fn stop(&self, owned: &Owned, error: Error) {
-        if owned.stopped.set(error.clone()).is_ok() {
+        if owned.stopped.set(error.clone()) {
             owned.spooled.revoke(&error);
             self.tell_as(owned.term, Event::Stopped { query: owned.term.query, error });
         }

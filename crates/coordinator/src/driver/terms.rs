@@ -4,9 +4,11 @@
 use std::collections::HashMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
+use std::task::Context;
 use std::time::Instant;
 
 use futures::FutureExt;
+use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use pivotwell_protocol::{Bytes, Error, QueryId, Result, Rows, Term, Totals};
 use tokio::sync::oneshot;
@@ -30,10 +32,36 @@ pub struct Owned {
     pub hides_rows: AtomicBool,
     /// It can be taken over.
     pub recoverable: bool,
-    /// Why it was stopped from outside its session. Its reader gets no more rows.
-    pub stopped: OnceLock<Error>,
+    pub stopped: StopReason,
     /// Somebody has asked for its end, which must also reach it before it is with the scheduler.
     pub cancelled: CancellationToken,
+}
+
+/// Why a query was stopped from outside its session. Its reader then gets no more rows, and is woken
+/// whatever it was waiting for.
+#[derive(Default)]
+pub struct StopReason {
+    error: OnceLock<Error>,
+    reader: AtomicWaker,
+}
+
+impl StopReason {
+    pub fn get(&self) -> Option<&Error> {
+        self.error.get()
+    }
+
+    /// The first reason stands. Says whether this is the first.
+    pub(super) fn set(&self, error: Error) -> bool {
+        let is_first = self.error.set(error).is_ok();
+        self.reader.wake();
+        is_first
+    }
+
+    /// Like [`Self::get`], and wakes the reader's task if a reason comes later.
+    pub(super) fn watch(&self, cx: &Context<'_>) -> Option<&Error> {
+        self.reader.register(cx.waker());
+        self.get()
+    }
 }
 
 impl Owned {
@@ -91,7 +119,7 @@ impl Terms {
             Some(other) if other.term.epoch > term.epoch => Some(owned.clone()),
             _ => all.insert(term.query, owned.clone()),
         };
-        displaced.inspect(|earlier| drop(earlier.stopped.set(Error::taken_over())));
+        displaced.inspect(|earlier| _ = earlier.stopped.set(Error::taken_over()));
         owned
     }
 
