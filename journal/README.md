@@ -38,6 +38,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [What if a view can fail on a row that it hides?](isolated-views.md) | It is computed whole, before anything of its reader's. |
 | [Who resolves names?](binder.md) | A binder of our own. |
 | [How are types that share an Arrow type told apart?](declared-types.md) | By one `SqlType`, with one rule for where types meet. |
+| [What becomes of a view whose text is read otherwise?](rereading-stored-views.md) | It is respelled once, keeps its columns, and gets the right rows. |
 | [Which order do rounds and series keep?](unasked-order.md) | Their own, carried as a column to whatever can observe it. |
 | [Which subplans are computed once?](shared-subplans.md) | Volatile `WITH` queries by name, and equal aggregates by meaning. |
 | [What is a worker sent?](worker-loop.md) | Fragments of ids that it compiles itself, over one stream that is its incarnation. |

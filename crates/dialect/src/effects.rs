@@ -52,6 +52,7 @@ const TOTAL_FUNCTIONS: &[&str] = &[
     "__of_float_bits",
     "__range_key",
     "__round_number",
+    "__row_id",
     "__trim_items",
     "__trimmed",
     "__varying",
@@ -137,6 +138,7 @@ const TOTAL_GIVEN_OPTIONS: &[(&str, usize)] = &[
 
 pub fn is_volatile(expr: &Expr) -> bool {
     expr.is_volatile()
+        || crate::algebra::contains(expr, crate::functions::is_row_id)
         || match expr {
             Expr::AggregateFunction(call) => !is_orderless(call.func.name()),
             Expr::WindowFunction(call) => sees_order_of_ties(call),

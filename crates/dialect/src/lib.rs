@@ -81,7 +81,7 @@ pub use typing::{
     with_own_spaces, with_spaces,
 };
 pub use views::{
-    Definition, Relations, SealedViews, StoredView, UsedViews, relations_of_view, table_name,
-    with_names_lowered,
+    Definition, Relations, SealedViews, StoredView, UsedViews, keep_names_and_types,
+    nest_after_natural_joins, relations_of_view, table_name, with_names_lowered,
 };
 pub use with::computed_once;

@@ -20,6 +20,7 @@ mod recursion;
 mod sets;
 mod shown;
 mod text;
+mod text_lists;
 mod text_types;
 mod time;
 mod unify;
@@ -55,7 +56,8 @@ use crate::algebra::{
     any_node, columns, contains, map_exprs, map_inputs, named, project, refresh, take,
 };
 use crate::functions::{
-    DIMENSIONS, NAMED_CAST, Number, PROVISIONAL, ROW, TEXT, TO_NUMERIC, TYPED, UNTYPED, failure,
+    DIMENSIONS, NAMED_CAST, Number, OF_ARRAY, PROVISIONAL, ROW, TEXT, TO_NUMERIC, TYPED, UNTYPED,
+    failure,
 };
 use crate::local_time::{is_instant, read_instants};
 use crate::simplify::Simplifier;
@@ -81,8 +83,14 @@ pub fn resolve(
 pub fn of_parameters(plan: LogicalPlan, simplifier: &Simplifier) -> ParameterTypes {
     let parameters = Some(ParameterTypes::default());
     let mut typing = Typing { parameters, ..Typing::new(simplifier) };
-    let _ = typing.plan(plan);
-    typing.parameters.unwrap_or_default().provisional()
+    let texts_can_differ = text_types::can_differ(&plan);
+    let is_complete = typing.plan(plan).is_ok();
+    let mut found = typing.parameters.unwrap_or_default().provisional();
+    found.is_complete = is_complete;
+    if texts_can_differ && !is_complete {
+        (found.texts_differ, found.reads_char) = (true, true);
+    }
+    found
 }
 
 /// The final type of an expression that reads no column and no subquery.
@@ -226,6 +234,13 @@ impl<'a> Typing<'a> {
         typed
     }
 
+    fn unshown<T>(&mut self, part: impl FnOnce(&mut Self) -> T) -> T {
+        let was_shown = std::mem::take(&mut self.is_shown);
+        let typed = part(self);
+        self.is_shown = was_shown;
+        typed
+    }
+
     fn node(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let plan = match plan {
             LogicalPlan::Join(join) => self.join_inputs(join)?,
@@ -241,6 +256,9 @@ impl<'a> Typing<'a> {
             LogicalPlan::Aggregate(node) if sets::calls_grouping(&node) => {
                 // Its shifts and masks have their types, which no `numeric` may take the place of.
                 return refresh(map_inputs(sets::resolve_grouping(node)?, |it| self.plan(it))?);
+            }
+            groups @ LogicalPlan::Aggregate(_) => {
+                self.unshown(|typing| map_inputs(groups, |input| typing.plan(input)))?
             }
             other => map_inputs(other, |input| self.plan(input))?,
         };
@@ -265,7 +283,7 @@ impl<'a> Typing<'a> {
                 return if has_grown { project(typed, own) } else { Ok(typed) };
             }
             _ if computed_once(&plan).is_some() => {
-                return order::keep_past_mark(self.exprs(plan)?);
+                return order::keep_for_readers(self.exprs(plan)?);
             }
             LogicalPlan::Unnest(_) => self.exprs(plan).and_then(text_types::unnested),
             _ => self.exprs(plan),
@@ -280,7 +298,11 @@ impl<'a> Typing<'a> {
         }
         let breaks_ties = matches!(&plan, LogicalPlan::Sort(sort) if sort.expr.len() > 1);
         let schema = input_schema(&plan)?;
-        refresh(map_exprs(plan, |expr| match self.expr(expr, &schema)? {
+        let mut typed = |expr| match expr {
+            Expr::AggregateFunction(_) => self.unshown(|typing| typing.expr(expr, &schema)),
+            _ => self.expr(expr, &schema),
+        };
+        refresh(map_exprs(plan, |expr| match typed(expr)? {
             predicate if is_predicate => expr::boolean(predicate, &schema),
             mut key if breaks_ties => floats::unsign_zero(&mut key, &schema).map(|()| key),
             value => Ok(value),
@@ -333,9 +355,7 @@ impl<'a> Typing<'a> {
         let enclosing = self.scopes.len();
         self.scopes.extend(scope.cloned());
         self.subqueries += 1;
-        let was_shown = std::mem::take(&mut self.is_shown);
-        let plan = self.plan(take(subquery.subquery))?;
-        self.is_shown = was_shown;
+        let plan = self.unshown(|typing| typing.plan(take(subquery.subquery)))?;
         self.subqueries -= 1;
         self.scopes.truncate(enclosing);
         Ok(Subquery { subquery: Arc::new(plan), outer_ref_columns: vec![], ..subquery })
@@ -355,7 +375,7 @@ impl<'a> Typing<'a> {
             expr = parameters.look_into(expr, schema);
         }
         let typed = self.part(expr, schema).unwrap_or(lit(ScalarValue::Null));
-        self.parameters.iter_mut().for_each(|parameters| parameters.look_back_at(&typed));
+        self.parameters.iter_mut().for_each(|parameters| parameters.look_back_at(&typed, schema));
         typed
     }
 
@@ -449,7 +469,9 @@ impl<'a> Typing<'a> {
                     false => call.args.swap_remove(0),
                 }
             }
+            Expr::ScalarFunction(call) if call.func == *OF_ARRAY => Expr::ScalarFunction(call),
             mut other => {
+                text_lists::prepare(&mut other, schema)?;
                 if let Expr::WindowFunction(call) = &mut other
                     && matches!(call.fun.name(), "lag" | "lead" | "nth_value")
                 {

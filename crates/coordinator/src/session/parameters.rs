@@ -23,7 +23,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::{Visit, VisitMut, visit_expressions, visit_expressions_mut};
 use serde::{Deserialize, Serialize};
 
-pub use self::inference::infer;
+pub use self::inference::{StoredColumn, infer};
 pub use self::modifiers::mark_open_modifiers;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -119,12 +119,13 @@ pub enum Purpose {
 
 pub fn bind(query: &mut ast::Query, parameters: &[Parameter], purpose: Purpose) -> Result<()> {
     frames::bind(query, parameters, purpose)?;
-    let visited = query.visit(&mut Binder { parameters, names: Vec::new() });
+    let visited = query.visit(&mut Binder { parameters, purpose, names: Vec::new() });
     visited.break_value().map_or(Ok(()), Err)
 }
 
 struct Binder<'a> {
     parameters: &'a [Parameter],
+    purpose: Purpose,
     /// Of the columns of each `SELECT` that is being bound, as it was written.
     names: Vec<Vec<Option<String>>>,
 }
@@ -145,9 +146,7 @@ impl Binder<'_> {
         }
         match expr {
             // A quoted constant beside an array would be read as an array.
-            Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right }
-                if !is_other_operator(left) && !is_other_operator(right) =>
-            {
+            Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
                 for operand in [left, right] {
                     if let Some(bound @ Parameter { data_type: Some(own), .. }) =
                         parameter(operand, self.parameters)?
@@ -163,19 +162,12 @@ impl Binder<'_> {
     }
 
     fn bind_whole(&self, expr: &mut Expr) -> Result<()> {
-        if let Some(bound) = parameter(expr, self.parameters)? {
+        if let Some(bound) = parameter(expr, self.parameters)?
+            && (bound.data_type.is_some() || self.purpose != Purpose::Typing)
+        {
             *expr = bound.literal()?;
         }
         Ok(())
-    }
-}
-
-/// The dialect spells `a -> b` as `a || "->" || b` until it plans it.
-fn is_other_operator(operand: &Expr) -> bool {
-    match operand {
-        Expr::BinaryOp { right, .. } => is_other_operator(right),
-        Expr::Identifier(name) => name.quote_style.is_none() && name.value.ends_with(['>', '@']),
-        _ => false,
     }
 }
 

@@ -43,7 +43,7 @@ pub struct Request {
     /// What was pinned last: a query, and those of its views.
     pub pinned: Vec<Parsed>,
     /// The types of the columns that its rows are stored in, if it is an `INSERT`.
-    stored_in: Vec<DataType>,
+    stored_in: Vec<parameters::StoredColumn>,
     /// What to tell the client of each parameter, if any had no type.
     inferred: Vec<Result<DataType>>,
     purpose: Purpose,

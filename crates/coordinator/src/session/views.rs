@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use super::script::Piece;
 use super::statement::{Command, is_system_table};
 use super::utility::{query_after, syntax};
+use super::view_upgrade::UP_TO_DATE;
 use super::{Session, Statement, pg_catalog};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -300,8 +301,8 @@ impl CreateView {
         let list = names.iter().map(|name| quote_identifier(name)).join(", ");
         let query = &self.query.text;
         Ok(match self.columns.is_empty() {
-            true => format!("SELECT {list} FROM ({query}) AS __view"),
-            false => format!("SELECT * FROM ({query}) AS __view ({list})"),
+            true => format!("{UP_TO_DATE}SELECT {list} FROM ({query}) AS __view"),
+            false => format!("{UP_TO_DATE}SELECT * FROM ({query}) AS __view ({list})"),
         })
     }
 }

@@ -8,6 +8,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::exprs::{call, cast};
 use super::macros::fill;
+use crate::functions::is_internal;
 use crate::functions::time::{PERIOD_END, round_micros};
 use crate::names::folded;
 use crate::parse::take;
@@ -147,9 +148,36 @@ pub fn overlaps(left: &[Expr], right: &[Expr]) -> Result<Expr> {
 fn is_template(format: &Expr) -> bool {
     let is_field =
         |after: &str| after.starts_with(|it: char| it.is_ascii_alphabetic() || "-.:_".contains(it));
-    let format = format.to_string();
+    let format = constants_in(format).concat();
     ["YY", "DD", "HH"].iter().any(|it| format.contains(it))
         || !format.split('%').skip(1).any(is_field)
+}
+
+/// The constants that a text is chosen from or joined of. Those that it only tests or computes with are not.
+fn constants_in(text: &Expr) -> Vec<String> {
+    let parts: Vec<&Expr> = match text {
+        Expr::Value(constant) => return Vec::from_iter(constant.value.clone().into_string()),
+        Expr::TypedString(constant) => return Vec::from_iter(constant.value.clone().into_string()),
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => vec![inner],
+        Expr::BinaryOp { left, op: ast::BinaryOperator::StringConcat, right } => vec![left, right],
+        Expr::Case { conditions, else_result, .. } => {
+            conditions.iter().map(|it| &it.result).chain(else_result.as_deref()).collect()
+        }
+        // Casts and parameters have become calls of internal functions by now.
+        Expr::Function(ast::Function {
+            name, args: ast::FunctionArguments::List(list), ..
+        }) if let name = name.to_string().to_lowercase()
+            && (is_internal(&name) || matches!(&*name, "coalesce" | "concat")) =>
+        {
+            let values = list.args.iter().filter_map(|arg| match arg {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
+                _ => None,
+            });
+            values.collect()
+        }
+        _ => vec![],
+    };
+    parts.into_iter().flat_map(constants_in).collect()
 }
 
 /// Puts named arguments in their places, and 0 in the others.

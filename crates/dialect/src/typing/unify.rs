@@ -28,7 +28,7 @@ pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
 /// Converts the operands that DataFusion would convert otherwise.
 pub fn unify(mut operands: Vec<&mut Expr>, schema: &DFSchema, meeting: Meeting) -> Result<()> {
     if !matches!(meeting, Meeting::Choice(_)) {
-        super::text::read_compared(&mut operands, matches!(meeting, Meeting::List), schema)?;
+        super::text::read_compared(&mut operands, schema)?;
     }
     let types =
         operands.iter().map(|operand| operand.get_type(schema)).collect::<Result<Vec<_>>>()?;

@@ -107,8 +107,9 @@ impl Insertion {
     }
 
     /// Of the columns that the query fills, in its order.
-    pub fn column_types(&self) -> Vec<DataType> {
-        self.positions.iter().map(|&at| provisional_type(self.field(at).data_type())).collect()
+    pub fn column_types(&self) -> Vec<(DataType, BaseType)> {
+        let fields = self.positions.iter().map(|&at| self.field(at));
+        fields.map(|it| (provisional_type(it.data_type()), SqlType::of(it).base)).collect()
     }
 
     fn field(&self, position: usize) -> &Field {

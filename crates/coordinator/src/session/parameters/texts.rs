@@ -40,6 +40,7 @@ pub fn cast_if_needed(mut literal: Expr, bound: &Parameter) -> Result<Expr> {
         (_, Expr::Cast { data_type: ast::DataType::Array(_), .. }) => Ok(literal),
         (Some(BaseType::Char), _) => cast(literal, "bpchar"),
         (Some(BaseType::Name), _) => cast(literal, "name"),
+        (Some(BaseType::Byte), _) => cast(literal, "\"char\""),
         _ => Ok(literal),
     }
 }
@@ -93,10 +94,12 @@ pub fn operands_that_meet(expr: &mut Expr) -> Vec<&mut Expr> {
         | Expr::AllOp { left: value, .. }
         | Expr::InSubquery { expr: value, .. } => vec![value],
         Expr::Between { expr, low, high, .. } => vec![expr, low, high],
-        // Several items take the type of what is looked up, as quoted constants do.
+        // Several constants take the type of what is looked up, so a long list of them needs no marks.
         Expr::InList { expr, list, .. } => {
-            let is_equality = list.len() == 1;
-            list.iter_mut().filter(|_| is_equality).chain([&mut **expr]).collect()
+            let are_constants =
+                list.len() > 1 && list.iter().all(|it| matches!(it, Expr::Value(_)));
+            let is_open = matches!(**expr, Expr::Value(_));
+            list.iter_mut().filter(|_| is_open || !are_constants).chain([&mut **expr]).collect()
         }
         Expr::Tuple(items) | Expr::Array(ast::Array { elem: items, .. }) => {
             items.iter_mut().collect()
