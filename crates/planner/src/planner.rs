@@ -248,12 +248,13 @@ impl Planner {
         stage.commit(slice, &finished.counts);
         self.allowance.earn(stage.forecast.commit(slice, &finished.counts));
         let (complete, count_varies) = (stage.slices_left == 0, stage.count_varies);
-        let mut decisive = complete;
+        let (mut decisive, leading) = (complete, stage.sample.written);
         self.record_spills(id, &finished.counts);
         for output in &finished.outputs {
             let exchange = self.estimates.exchange_mut(output.exchange);
             let fitted = exchange.size.bytes <= self.costs.broadcast_limit;
             exchange.add(holder, output, count_varies);
+            exchange.leading = exchange.leading.and(Some(leading));
             decisive |= fitted && exchange.size.bytes > self.costs.broadcast_limit;
             decisive |= exchange.has_enough();
         }

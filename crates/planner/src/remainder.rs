@@ -34,7 +34,7 @@ impl Planner {
             self.commands.push(Command::Stop(id));
         }
         let stage = &self.stages[id.index()];
-        if stage.cut == Cut::Keys && stage.slices_left > 0 {
+        if stage.cut.is_ordered() && stage.slices_left > 0 {
             // Its slices are the order of the answer, which a second stage could not take up.
             self.commands.push(Command::Fail(Error::internal("an ordered result was halted")));
         }

@@ -125,13 +125,11 @@ impl Slicer<'_> {
                     _ if cut == Cut::Whole || self.estimates.filing == Some(Filing::OneFile) => {
                         vec![Portion::of_extents(wanted)]
                     }
-                    _ => spread(
-                        self.by_rows(&wanted)
-                            .into_iter()
-                            .flat_map(in_short_orders)
-                            .map(Portion::of_extents)
-                            .collect(),
-                    ),
+                    _ => {
+                        let slices = self.by_rows(&wanted).into_iter().flat_map(in_short_orders);
+                        let portions = slices.map(Portion::of_extents).collect();
+                        if cut == Cut::Rows { portions } else { spread(portions) }
+                    }
                 };
                 skipping::deal(&mut portions, skipped);
                 let awaited = match self.fragment.sink.layout {
@@ -145,7 +143,7 @@ impl Slicer<'_> {
             }
             (Origin::Sealed { parts, .. }, cut) => match cut {
                 Cut::Whole => vec![Portion::of_blocks(parts.clone(), ALL_BUCKETS, self.estimates)],
-                Cut::Anywhere => {
+                Cut::Anywhere | Cut::Rows => {
                     self.where_they_lie(parts, ALL_BUCKETS, self.count(0.0, SHUFFLE_WAVES))
                 }
                 Cut::Buckets => self.by_buckets(parts),

@@ -35,7 +35,12 @@ fn star(tables: &[Declared]) -> Query {
             (0..truth).step_by(ROW_GROUP as usize).map(|start| (truth - start).min(ROW_GROUP));
         let row_groups = groups.map(|rows| (Rows(rows), Bytes(rows * ROW_BYTES))).collect();
         let files = vec![ListedFile { file: Arc::default(), row_groups, zones: Arc::default() }];
-        listed.push(Table { name: name.into(), catalog_rows: Rows(catalog), files });
+        listed.push(Table {
+            name: name.into(),
+            catalog_rows: Rows(catalog),
+            files,
+            sorted_by: None,
+        });
         let (table, fields) =
             (TableId(listed.len() as u32 - 1), fields.iter().copied().enumerate().collect());
         Relation::Scan { table, fields, filters: Vec::new(), selectivity: 1.0 }

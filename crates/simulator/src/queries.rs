@@ -163,6 +163,7 @@ impl<'a> Builder<'a> {
             .map(|rows| (Rows(rows.len() as u64 * weight), Bytes(rows.len() as u64 * weight * 16)));
         self.case.query.tables.push(Table {
             name: table.to_string(),
+            sorted_by: None,
             catalog_rows: Rows(((data.len() as u64 * weight) as f64 * lie) as u64),
             files: vec![ListedFile {
                 file: Arc::default(),
