@@ -48,9 +48,14 @@ def test_a_short_series_ends_at_its_limit(agree, sql):
     agree(f"SET statement_timeout = '60s'; {sql}")
 
 
-@known_issue(
-    "under a LIMIT, a condition meets all rows of a series of 100,000 to a million",
-    fails_with="AssertionError.*22012",
-)
 def test_a_longer_series_ends_at_its_limit(agree):
     agree("SELECT g FROM generate_series(1, 900000) g WHERE 10 / (800000 - g) >= 0 LIMIT 3")
+
+
+@known_issue(
+    "under a LIMIT, a condition can meet the later slices of a long series",
+    strict=False,
+    fails_with="AssertionError.*22012",
+)
+def test_a33_a_limit_is_not_failed_by_a_later_slice(agree):
+    agree("SELECT g FROM generate_series(1, 900000) g WHERE 10 / (g < 100000)::int > 0 LIMIT 3")

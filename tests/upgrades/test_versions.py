@@ -59,6 +59,10 @@ def differences(cluster: Cluster, version: str, answers: list) -> dict:
         expected = gist(then)
         if change := CHANGED_SINCE.get(version, {}).get(sql):
             expected = change(expected)
+        if sql == DECLARED_TYPES and version != "0e7f972":
+            # The catalog called a char(n) text.
+            padded = {"of char": "character(1)", "of char(4)": "character(4)"}
+            expected = [[of, padded.get(of, it)] for of, it in expected]
         if gist(now) != expected and expected not in ["0A000", "42601", "XX000"]:
             found[user, sql] = {"then": expected, "now": now.get("message") or gist(now)}
     return found

@@ -20,7 +20,7 @@ mod seen_commits;
 mod tests;
 
 pub use epochs::{Activity, Epoch, Epochs, Fate, LEAP, has_leapt};
-pub use merging::to_merge;
+pub use merging::{last_to_merge, to_merge};
 pub use proof::{Evidence, LocalRecord, Report, Verdict, judge};
 pub use replica_set::{Availability, Candidate, MOST_REPLICAS, Replica, ReplicaSet};
 pub use round::{DiskState, FileState, Plan, Presence, Survey, Transfer, plan, salvageable};

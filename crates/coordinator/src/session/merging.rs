@@ -124,7 +124,7 @@ impl Session {
         let sizes = own
             .iter()
             .filter_map(|it| Some((it.file.stored.as_ref()?.id, it.rows(), it.file.size)));
-        let merged = pivotwell_replication::to_merge(sizes);
+        let merged = pivotwell_replication::last_to_merge(&Vec::from_iter(sizes));
         if merged.len() < OWN_FILES_WORTH_A_MERGE {
             return Ok(());
         }

@@ -144,19 +144,16 @@ impl Binder<'_> {
                 _ => ast::Value::Null,
             };
         }
-        match expr {
-            // A quoted constant beside an array would be read as an array.
-            Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
-                for operand in [left, right] {
-                    if let Some(bound @ Parameter { data_type: Some(own), .. }) =
-                        parameter(operand, self.parameters)?
-                        && own.is_string()
-                    {
-                        **operand = cast(bound.literal()?, "TEXT")?;
-                    }
+        // A quoted constant beside an array would be read as an array.
+        if let Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } = expr {
+            for operand in [left, right] {
+                if let Some(bound @ Parameter { data_type: Some(own), .. }) =
+                    parameter(operand, self.parameters)?
+                    && own.is_string()
+                {
+                    **operand = cast(bound.literal()?, "TEXT")?;
                 }
             }
-            _ => {}
         }
         Ok(())
     }

@@ -6,18 +6,21 @@ use pivotwell_calendar::{Zone, is_infinite, print};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::types::{
-    EPOCH_DAYS, Format, MICROS_PER_DAY, array_element, declared_parameter, type_size,
+    EPOCH_DAYS, Format, MICROS_PER_DAY, array_element, check_bindable, declared_parameter,
+    type_size,
 };
 use super::wire::check_text;
 use super::{numeric, text};
 use pivotwell_coordinator::session::{Parameter, Value};
 
 pub fn decode(postgres: &Type, format: Format, bytes: Option<&[u8]>) -> Result<Parameter> {
+    bytes.map_or(Ok(()), |_| check_bindable(postgres))?;
     // Its elements take many times the memory of their text, and are planned as if written out.
     if array_element(postgres).is_some() {
         pivotwell_dialect::check_length(bytes.map_or(0, <[u8]>::len))?;
     }
-    let is_text = [Type::TEXT, Type::VARCHAR, Type::BPCHAR, Type::NAME].contains(postgres);
+    let is_text =
+        [Type::TEXT, Type::VARCHAR, Type::BPCHAR, Type::NAME, Type::CHAR].contains(postgres);
     if format == Format::Text || is_text {
         bytes.map_or(Ok(()), check_text)?;
     }
@@ -53,7 +56,7 @@ fn from_binary(postgres: &Type, mut bytes: &[u8]) -> Option<Value> {
     match *postgres {
         Type::BYTEA => return Some(Value::Bytes(bytes.into())),
         Type::NUMERIC => return numeric::decode(bytes).map(Value::Text),
-        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::JSON => {
+        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR | Type::JSON => {
             out.extend_from_slice(std::mem::take(&mut bytes));
         }
         Type::JSONB => out.extend_from_slice(std::mem::take(&mut bytes).strip_prefix(&[1])?),

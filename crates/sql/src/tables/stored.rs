@@ -75,7 +75,10 @@ impl Tables {
         let mut committed = self.stored()?.pin(committed).await?.into_iter();
         let files = own.iter().map(|own| {
             let committed = own.layout.is_none().then(|| committed.next()).flatten();
-            committed.into_iter().flatten().chain(own.files.iter().map(listed)).collect()
+            let mut files = committed.unwrap_or_default();
+            let mut next = files.iter().flat_map(|it| &it.row_groups).map(|it| it.0.0).sum();
+            files.extend(own.files.iter().map(|written| listed(written, &mut next)));
+            files
         });
         Ok(files.collect())
     }
@@ -108,8 +111,13 @@ impl Tables {
     }
 }
 
-fn listed(written: &Arc<WrittenFile>) -> ListedFile {
-    let WrittenFile { file, row_groups, zones, .. } = WrittenFile::clone(written);
+/// Its rows are numbered from `next`, as they will be once it has committed. A seeded sample goes by that.
+fn listed(written: &WrittenFile, next: &mut u64) -> ListedFile {
+    let WrittenFile { mut file, row_groups, zones, .. } = written.clone();
+    let first = std::mem::replace(next, *next + written.rows().0);
+    if let Some(stored) = file.stored.as_mut().filter(|it| it.row_numbers.is_empty()) {
+        stored.row_numbers.push(first..*next);
+    }
     ListedFile { file: Arc::new(file), row_groups, zones }
 }
 

@@ -210,6 +210,9 @@ fn type_name(oid: i64, modifier: Option<i64>) -> Result<Option<String>> {
         (_, "numeric", Some(size @ 4..)) => {
             Some(format!("numeric({},{})", (size - 4) >> 16, ((size - 4) & 0x7ff ^ 0x400) - 0x400))
         }
+        (_, "bpchar", Some(size @ 5..)) => Some(format!("character({})", size - 4)),
+        // `character` would be read as `character(1)`.
+        (_, "bpchar", Some(_)) => Some(name.into()),
         _ => Some(SQL_NAMES.iter().find(|(own, _)| *own == name).map_or(name, |it| it.1).into()),
     })
 }
