@@ -36,6 +36,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [What does a definition promise about files that others write?](declared-limits.md) | Limits are checked on the values that are read, and a line that readers disagree on is refused. |
 | [How does a view hide rows from a planner that reorders everything?](hiding-views.md) | What cannot fail goes in, a computed column keeps the rest out, and plans and counts are withheld whole. |
 | [What if a view can fail on a row that it hides?](isolated-views.md) | It is computed whole, before anything of its reader's. |
+| [What keeps the value beneath a NULL from being read?](beneath-nulls.md) | Operands of functions and pages of answers are blanked. |
 | [Who resolves names?](binder.md) | A binder of our own. |
 | [How are types that share an Arrow type told apart?](declared-types.md) | By one `SqlType`, with one rule for where types meet. |
 | [What becomes of a view whose text is read otherwise?](rereading-stored-views.md) | It is respelled once, keeps its columns, and gets the right rows. |

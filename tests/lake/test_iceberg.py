@@ -280,3 +280,19 @@ def test_what_is_missing_or_forbidden(lake, cluster, client, name, table):
         lake.catalog.token = iceberg.TOKEN
     assert iceberg.TOKEN not in text + cluster.log_of(cluster.coordinator)
     check(client, table, "SELECT count(*) FROM {t}")
+
+
+def test_sec2_a_required_field_of_a_null_struct_is_null(lake, client, name):
+    place = pa.struct([pa.field("zip", pa.int32(), nullable=False)])
+    places = [None, {"zip": 7}, None, {"zip": 8}]
+    rows = pa.table(
+        {
+            "place": pa.array(places, place),
+            "route": pa.array([[it] for it in places], pa.list_(place)),
+            "sites": pa.array([{"k": it} for it in places], pa.map_(pa.string(), place)),
+        }
+    )
+    lake.catalog.tables.create_table(f"freight.{name}", rows.schema).append(rows)
+    attach(lake, client, name)
+    for field in "(place).zip", "(route[1]).zip", "(sites['k']).zip":
+        assert client.run(f"SELECT count({field}), sum({field}) FROM {name}").rows == [(2, 15)]

@@ -8,6 +8,7 @@ pub mod failure;
 pub mod hash;
 pub mod hot_keys;
 pub mod meter;
+pub mod nulls;
 pub mod numerics;
 pub mod pace;
 pub mod sketch;
