@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import os
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -348,3 +349,20 @@ def test_gap2_an_old_primary_deletes_no_file_that_the_new_one_is_committing(tmp_
             database.commit()
         assert insert.result() == []
         assert ask(cluster, moved, "SELECT sum(n) FROM t") == [(3,)]
+
+
+def test_sto6_a_statement_waits_for_a_standby_to_be_promoted(tmp_path):
+    with started(tmp_path) as (cluster, postgres), concurrent.futures.ThreadPoolExecutor() as pool:
+        writer, signal = cluster.connect(), folder_of(postgres) / "standby.signal"
+        writer.execute("CREATE TABLE t AS SELECT 1 AS n")
+        writer.execute("BEGIN; INSERT INTO t VALUES (2)")
+        postgres.crash()
+        signal.touch()
+        os.chown(signal, signal.parent.stat().st_uid, -1)
+        postgres.start()
+        insert = pool.submit(writer.execute, "INSERT INTO t VALUES (3); COMMIT")
+        query = pool.submit(ask, cluster, cluster.coordinators[1], "SELECT min(n) FROM t")
+        assert not concurrent.futures.wait([insert, query], timeout=1).done
+        postgres.administer("SELECT pg_promote()")
+        assert (insert.exception(), query.result()) == (None, [(1,)])
+        assert run(cluster, "SELECT sum(n) FROM t") == [(6,)]

@@ -30,7 +30,8 @@ const FRESH: Duration = Duration::from_millis(500);
 const PIPELINED: usize = 1024;
 /// Every value of `synchronous_commit` but `off` waits for the disk, and so is left as it is.
 const SESSION_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '2s';
-    SET statement_timeout = '9s'; SET client_min_messages = error; SET jit = off;
+    SET statement_timeout = '9s'; SET lock_timeout = 0;
+    SET client_min_messages = error; SET jit = off;
     SELECT set_config('synchronous_commit',
         coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'on'), false)";
 
@@ -116,7 +117,11 @@ impl Server {
             answered_at: Cell::new(Instant::now()),
         };
         session.script(SESSION_SETTINGS)?;
-        match session.script(&format!("SELECT {TIMELINE} WHERE NOT pg_is_in_recovery()")) {
+        // Until its promotion has ended, it may also lack commits that it is about to replay.
+        if !session.rows("SELECT 1 WHERE pg_is_in_recovery()", &[])?.is_empty() {
+            return Err(unavailable(&self.place, "it is a standby"));
+        }
+        match session.script(&format!("SELECT {TIMELINE}")) {
             Err(error) if error.state == SqlState::CANNOT_CONNECT_NOW => return Err(error),
             asked => session.shows_timeline = asked.is_ok(),
         }
