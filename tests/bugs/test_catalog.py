@@ -512,3 +512,36 @@ def test_sto1_a_row_that_cannot_be_read_fails_only_its_own_name(cluster):
     run(cluster, "DROP TABLE a, b; DROP VIEW v CASCADE; CREATE OR REPLACE TABLE c AS SELECT 3 AS n")
     run(cluster, "CREATE OR REPLACE VIEW w AS SELECT n FROM t UNION SELECT n FROM c")
     assert run(cluster, "SELECT sum(n) FROM w") == [(6,)]
+
+
+@pytest.fixture
+def backup(tmp_path) -> Path:
+    """Of the empty catalog beside it."""
+    (catalog := tmp_path / "catalog.db").touch()
+    assert pivotwell("backup", "--catalog", catalog, "--to", tmp_path / "backup.db")
+    return tmp_path / "backup.db"
+
+
+def test_ops13_a_backup_follows_a_link_and_refuses_a_pipe(tmp_path, backup):
+    command, before = ["backup", "--catalog", tmp_path / "catalog.db", "--to"], backup.read_bytes()
+    os.mkfifo(pipe := tmp_path / "pipe")
+    for target, succeeds in [("backup.db", True), ("new.db", True), ("pipe", False)]:
+        (link := tmp_path / f"to-{target}").symlink_to(target)
+        assert (pivotwell(*command, link), link.is_symlink()) == (succeeds, True)
+    assert not pivotwell(*command, pipe)
+    assert pipe.is_fifo() and (tmp_path / "new.db").is_file() and backup.read_bytes() != before
+
+
+def test_led17_a_backup_that_is_named_as_the_catalog_stays_a_backup(tmp_path, backup):
+    catalog, before = tmp_path / "catalog.db", backup.read_bytes()
+    assert not pivotwell("restore", "--catalog", backup, "--from", catalog)
+    assert not pivotwell("backup", "--catalog", backup, "--to", backup)
+    assert pivotwell("backup", "--catalog", backup, "--to", tmp_path / "second.db")
+    assert backup.read_bytes() == before
+    assert pivotwell("backup", "--catalog", catalog, "--to", backup)
+
+
+def test_s48_a_login_with_a_slash_makes_no_file(tmp_path, backup, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    assert not pivotwell("restore", "--catalog", "ada/secret@host", "--from", backup)
+    assert not (tmp_path / "ada").exists()

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -36,9 +36,13 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
 ///
 /// Says whether the catalog's replicas know of it. Otherwise they are told once a quorum serves again.
 pub fn back_up(location: &str, to: &Path) -> Result<bool> {
+    let to = &plain_file(to).map_err(|cause| unusable(to, &cause))?;
     check_replaceable(to)?;
     if address::is_path(location) {
         check_is_catalog(location.as_ref())?;
+        if is_unopened(location.as_ref()) {
+            return back_up_a_backup(location.as_ref(), to);
+        }
     } else if postgres::is_url(location) && postgres::is_something_else(location)? {
         return Err(Error::new(
             SqlState::NOT_IN_PREREQUISITE_STATE,
@@ -66,6 +70,34 @@ pub fn back_up(location: &str, to: &Path) -> Result<bool> {
             catalog.write(Durability::Now, |db| db.execute(sql, &values![BACKUPS_LACK_KEY]))
         })
         .map(|_| is_replicated)
+}
+
+/// Where `path` leads, if a plain file is there, or nothing. Nothing else can be replaced by renaming.
+fn plain_file(path: &Path) -> io::Result<PathBuf> {
+    match (path.metadata(), path.read_link()) {
+        (Ok(found), _) if found.is_file() => path.canonicalize(),
+        (Ok(_), _) => Err(io::Error::other("it is not a plain file")),
+        (Err(cause), _) if cause.kind() != io::ErrorKind::NotFound => Err(cause),
+        (_, Ok(target)) => plain_file(&path.with_file_name("").join(target)),
+        _ => Ok(path.to_owned()),
+    }
+}
+
+/// Whether the file has contents, and was never opened as a catalog. Opening a backup would make it one.
+fn is_unopened(path: &Path) -> bool {
+    path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0)
+        && !log::belongs_to_a_catalog(path)
+        && !log::may_have_log(path)
+}
+
+fn back_up_a_backup(from: &Path, to: &Path) -> Result<bool> {
+    if log::real_path(from) == to {
+        return Err(unusable(to, &io::Error::other("it is the file that is backed up")));
+    }
+    let scratch = tempfile::tempdir().map_err(|cause| unusable(from, &cause))?;
+    let own = scratch.path().join("backup.db");
+    copy_file(from, &own)?;
+    back_up(&own.to_string_lossy(), to).map(|_| true)
 }
 
 /// Gives a coordinator that runs the time to have a quorum confirm the write of `revision`.
@@ -128,6 +160,11 @@ fn check_same_cluster(catalog: &Database, to: &Path) -> Result<()> {
 /// `location` must have no tables, views or users, since it could be the only record of them. The user
 /// `admin` does not count, whom any start may make.
 pub fn restore(from: &Path, location: &str) -> Result<()> {
+    if address::is_path(location) && is_unopened(location.as_ref()) {
+        let message = format!("{location} is a backup or some other file, and is not replaced");
+        return Err(Error::new(SqlState::DUPLICATE_FILE, message)
+            .with_hint("--from names the backup, and --catalog a new file."));
+    }
     let scratch = tempfile::tempdir().map_err(|cause| unusable(from, &cause))?;
     // Opening it would bring its layout up to date, and a backup is never changed.
     let own = scratch.path().join("backup.db");
