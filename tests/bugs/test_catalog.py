@@ -545,3 +545,15 @@ def test_s48_a_login_with_a_slash_makes_no_file(tmp_path, backup, monkeypatch):
     monkeypatch.chdir(tmp_path)
     assert not pivotwell("restore", "--catalog", "ada/secret@host", "--from", backup)
     assert not (tmp_path / "ada").exists()
+
+
+def test_ops9_a_replica_whose_disk_is_forgotten_can_be_retired(tmp_path):
+    with small_cluster(tmp_path) as cluster:
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        cluster.workers[1].kill()
+        with contextlib.closing(sqlite3.connect(cluster.catalog)) as catalog:
+            listed = "SELECT count(*) FROM disks"
+            wait_until(lambda: catalog.execute(listed).fetchone() == (1,), "it to be forgotten")
+        assert state_of(cluster, "ALTER WORKER 'worker-9' RETIRE") == "42704"
+        run(cluster, "ALTER WORKER 'worker-1' RETIRE")
+        run(cluster, "DROP VIEW v")

@@ -82,12 +82,19 @@ impl Catalog {
         })
     }
 
-    /// Of every disk that the worker has had. Says whether there is any.
-    pub fn set_retiring(&self, worker: &str, retiring: bool, by: &Identity) -> Result<bool> {
+    /// Of every disk that the worker has had. If all are forgotten, a stand-in keeps the mark.
+    pub fn set_retiring(&self, worker: &str, retiring: bool, by: &Identity) -> Result<()> {
         self.commit_change(|db| {
             self.0.users.within(db)?.current(by)?.require_admin("retire or resume a worker")?;
             let sql = "UPDATE disks SET retiring = $1, changed = $2 WHERE name = $3";
-            Ok(db.execute(sql, &values![retiring, db.advance(REVISION, 1)?, worker])? > 0)
+            let revision = db.advance(REVISION, 1)?;
+            let mark = || db.execute(sql, &values![retiring, revision, worker]);
+            if mark()? == 0 && retiring {
+                let (disk, name) = (DiskId(rand::random()), worker.to_owned());
+                note_present(db, &[Holder { disk, name, ..Holder::default() }.into()], revision)?;
+                mark()?;
+            }
+            Ok(())
         })
     }
 }

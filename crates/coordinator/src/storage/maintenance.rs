@@ -127,15 +127,18 @@ impl Storage {
     /// it takes its share again.
     pub async fn set_retiring(&self, worker: String, retiring: bool, by: Identity) -> Result<()> {
         self.await_disks().await?;
-        if retiring {
-            let worker = worker.clone();
-            let checking = self.blocking(move |storage| {
-                storage.0.catalog.refresh()?;
-                storage.check_can_do_without(&worker)?;
-                storage.give_up_replica(&worker)
-            });
-            checking.await?;
-        }
+        let (named, author) = (worker.clone(), by.clone());
+        let checking = self.blocking(move |storage| {
+            storage.0.catalog.refresh()?;
+            storage.check_is_worker(&named)?;
+            if !retiring {
+                return Ok(());
+            }
+            storage.check_can_do_without(&named)?;
+            storage.0.catalog.users()?.current(&author)?.require_admin("retire a worker")?;
+            storage.give_up_replica(&named)
+        });
+        checking.await?;
         self.await_commit_quorum().await?;
         self.blocking(move |storage| {
             let catalog = &storage.0.catalog;
@@ -143,13 +146,7 @@ impl Storage {
             if retiring {
                 storage.check_can_do_without(&worker)?;
             }
-            if !catalog.set_retiring(&worker, retiring, &by)? {
-                return Err(Error::new(
-                    SqlState::UNDEFINED_OBJECT,
-                    format!("there is no worker \"{worker}\""),
-                )
-                .with_hint("SELECT name FROM system.workers lists the workers."));
-            }
+            catalog.set_retiring(&worker, retiring, &by)?;
             storage.0.disk_registry.send_modify(|disk_registry| {
                 for member in
                     disk_registry.members.values_mut().filter(|it| it.holder.name == worker)
@@ -163,6 +160,17 @@ impl Storage {
         })
         .await?;
         self.confirm_changes().await
+    }
+
+    /// The catalog forgets a disk that is gone and holds no file, though its worker may still be a replica.
+    fn check_is_worker(&self, name: &str) -> Result<()> {
+        let is_known = self.0.catalog.manifests()?.disks.values().any(|it| it.holder.name == name)
+            || self.0.catalog.replica_set()?.contains(name)
+            || self.0.disk_registry.borrow().members.values().any(|it| it.holder.name == name);
+        is_known.then_some(()).ok_or_else(|| {
+            Error::new(SqlState::UNDEFINED_OBJECT, format!("there is no worker \"{name}\""))
+                .with_hint("SELECT name FROM system.workers lists the workers.")
+        })
     }
 
     fn check_can_do_without(&self, worker: &str) -> Result<()> {
