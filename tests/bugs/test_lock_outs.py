@@ -1,4 +1,4 @@
-"""A user who is demoted or locked out cannot undo that."""
+"""A user who is demoted or locked out cannot undo that, and none sees what is an administrator's."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -72,3 +72,16 @@ def test_led1_a_session_cannot_take_back_a_password_that_was_replaced(cluster):
         ada.execute("BEGIN; ALTER USER ada PASSWORD 'two'; ROLLBACK")
         ada.execute("ALTER USER ada PASSWORD 'three'")
     assert log_in(cluster, "ada", "three").execute("SELECT 1").fetchall() == [(1,)]
+
+
+def test_rec11_only_an_administrator_sees_the_ids_of_disks(cluster):
+    seen = "SELECT count(disk) FROM system.workers"
+    assert [log_in(cluster, it).execute(seen).fetchone() for it in ["ada", "root"]] == [(0,), (2,)]
+
+
+def test_led16_a_view_does_not_tell_its_reader_who_made_it(cluster):
+    root, ada = log_in(cluster, "root"), log_in(cluster, "ada")
+    root.execute("CREATE VIEW v AS SELECT 1; GRANT SELECT ON v TO ada")
+    assert sorted(ada.execute("SELECT rolname FROM pg_roles")) == [("ada",), ("pivotwell",)]
+    owner = "SELECT viewowner FROM pg_views WHERE viewname = 'v'"
+    assert [it.execute(owner).fetchone() for it in [ada, root]] == [("pivotwell",), ("root",)]

@@ -108,7 +108,10 @@ impl Snapshot {
             added.has_keys = !table.layout.constraints.keys.is_empty();
         }
         for view in tables.views()?.values().filter(|it| is_readable(&it.name)) {
-            let owner = snapshot.add_role(&view.owner, true);
+            let owner = match viewer.identity.may_see_user(&view.owner) {
+                true => snapshot.add_role(&view.owner, true),
+                false => OWNER,
+            };
             let columns = current_columns(view, &outlines, tables).await?;
             let added = snapshot.add(NAMESPACES[1], &view.name, columns);
             (added.owner, added.definition) = (owner, Some(view.definition.clone()));
