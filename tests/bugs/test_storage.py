@@ -2,8 +2,10 @@
 
 import concurrent.futures
 import contextlib
+import itertools
 import shutil
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -506,3 +508,29 @@ def test_s25_an_insert_drops_no_field_of_a_struct(cluster):
     run(cluster, "CREATE TABLE t AS SELECT named_struct('depot', 1, 'weight', 2) AS x WHERE false")
     if not error_of(cluster, "INSERT INTO t SELECT named_struct('depot', 7, 'wieght', 8)"):
         assert run(cluster, "SELECT x['depot'], x['weight'] FROM t") == [(7, 8)]
+
+
+@pytest.mark.parametrize("form", ["BEGIN; {}; COMMIT", "{}"])
+def test_sto5_a_write_of_new_keys_commits_beside_steady_writers(tmp_path, form):
+    def write_steadily(first: int) -> int:
+        with cluster.connect(cluster.coordinators[1]) as connection:
+            for count in itertools.count(1):
+                connection.execute(f"INSERT INTO scans VALUES ({first - 2 * count})")
+                if done.is_set():
+                    return count
+
+    bulk, done = "INSERT INTO scans SELECT * FROM generate_series(1, 500000)", threading.Event()
+    with (
+        small_cluster(tmp_path, coordinators=2) as cluster,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        run(cluster, "CREATE TABLE scans (id BIGINT PRIMARY KEY)")
+        others = [pool.submit(write_steadily, first) for first in [0, 1]]
+        try:
+            wait_until(lambda: run(cluster, "SELECT 1 FROM scans"), "the others")
+            run(cluster, f"SET statement_timeout = '60s'; {form.format(bulk)}")
+        finally:
+            done.set()
+        rows = 500_000 + sum(it.result() for it in others)
+        assert run(cluster, "SELECT count(*), count(DISTINCT id) FROM scans") == [(rows, rows)]
+        assert run(cluster, f"SELECT count(*) FROM system.queries WHERE sql = '{bulk}'") == [(1,)]

@@ -11,15 +11,16 @@
 //! - A table that it replaces without naming `copies` has no more of them than the new one.
 //! - A table with keys has gained no rows since they were checked.
 
+mod keys;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pivotwell_protocol::{Error, Result, Term, WriteId, WrittenFile};
 
-use crate::contents::{
-    Contents, Edit, Meaning, Written, conflict, conflict_for, is_conflict, keys_conflict,
-};
+pub use self::keys::KeysInDoubt;
+use crate::contents::{Contents, Edit, Meaning, Written, conflict, conflict_for, is_conflict};
 use crate::manifests::{
     Checked, check_disks, has_more_copies, has_rows_since, revise_in, save_written,
 };
@@ -30,6 +31,10 @@ pub(crate) struct Uncommitted {
     edits: Vec<Edit>,
     /// What had committed when it last looked, and that with the edits. `None` while it has none.
     shown: Option<(Contents, Contents)>,
+    /// How often the catalog had been recovered when it began.
+    recoveries: u64,
+    /// What it holds its [turns](keys) as, once it has asked for one.
+    turn: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -116,27 +121,15 @@ impl Uncommitted {
 
     /// Fails if a table has gained rows that the edits rest on its not having.
     fn check_rows(&self, db: &Transaction, after: &Contents) -> Result<()> {
-        let mut checked = BTreeMap::new();
         for edit in &self.edits {
-            match edit {
-                Edit::Expect { name, meaning: Meaning::Table(id), revision: Some(revision) }
-                    if has_rows_since(db, *id, *revision)? =>
-                {
-                    return Err(conflict(name));
-                }
-                // The first check is the oldest.
-                Edit::KeysChecked { table, revision } if after.written.contains_key(&table.id) => {
-                    checked.entry(table.id).or_insert(*revision);
-                }
-                _ => {}
+            if let Edit::Expect { name, meaning: Meaning::Table(id), revision: Some(revision) } =
+                edit
+                && has_rows_since(db, *id, *revision)?
+            {
+                return Err(conflict(name));
             }
         }
-        for (table, revision) in checked {
-            if has_rows_since(db, table, revision)? {
-                return Err(keys_conflict());
-            }
-        }
-        Ok(())
+        self.check_keys(db, after)
     }
 
     /// Fails if a table has been given more copies since a replacement of it was planned.
@@ -158,7 +151,9 @@ impl Uncommitted {
 impl Catalog {
     /// A handle whose changes wait for [`Self::commit`]. Its clones share them.
     pub fn begin(&self, scope: Scope) -> Self {
-        let uncommitted = Uncommitted { scope, edits: Vec::new(), shown: None };
+        let recoveries = self.recoveries();
+        let uncommitted =
+            Uncommitted { scope, edits: Vec::new(), shown: None, recoveries, turn: None };
         Self(self.0.clone(), Some(Arc::new(Mutex::new(uncommitted))))
     }
 
@@ -313,32 +308,6 @@ impl Catalog {
         *files.ok_or_else(|| Error::internal("a write has no files to replace"))? =
             others.into_iter().map(Arc::new).collect();
         uncommitted.shown.take().map_or(Ok(()), |(base, _)| uncommitted.rebase(base).map(drop))
-    }
-
-    /// The tables to which others have added rows since the transaction checked their keys.
-    pub fn keys_in_doubt(&self) -> Result<Vec<Arc<Table>>> {
-        let (manifests, written) = (self.manifests()?, self.written());
-        let mut doubted = BTreeMap::new();
-        for edit in self.1.as_ref().map(|it| it.lock()).iter().flat_map(|it| &it.edits) {
-            if let Edit::KeysChecked { table, revision } = edit
-                && written.contains_key(&table.id)
-                && manifests.tables.get(&table.id).is_some_and(|it| it.appended > *revision)
-            {
-                doubted.insert(table.id, table.clone());
-            }
-        }
-        Ok(doubted.into_values().collect())
-    }
-
-    /// No key is in the table twice, with the transaction's rows and those that it had at `checked`.
-    pub fn note_keys_checked(&self, checked_table: &Table, checked: u64) {
-        for edit in self.1.as_ref().map(|it| it.lock()).iter_mut().flat_map(|it| &mut it.edits) {
-            if let Edit::KeysChecked { table, revision } = edit
-                && table.id == checked_table.id
-            {
-                *revision = checked;
-            }
-        }
     }
 
     /// Makes all of the edits last, or none.

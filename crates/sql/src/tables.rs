@@ -88,6 +88,8 @@ struct Shared {
     notes: Arc<health::Notes>,
     /// By the table's id.
     remembered: Arc<Mutex<HashMap<i64, Arc<Remembered>>>>,
+    /// See [`Tables::leave_out`]. Each transaction has its own.
+    left_out: Arc<Mutex<Weak<stored::LeftOut>>>,
 }
 
 impl Tables {
@@ -107,6 +109,7 @@ impl Tables {
             stored: Arc::default(),
             notes: Arc::default(),
             remembered: Arc::default(),
+            left_out: Arc::default(),
         })))
     }
 
@@ -114,7 +117,12 @@ impl Tables {
     pub fn begin(&self, scope: Scope) -> Self {
         let catalog = self.0.catalog.begin(scope);
         let growth = Arc::new(self.0.growth.within(catalog.clone()));
-        Self(Arc::new(Shared { catalog, growth, ..Shared::clone(&self.0) }))
+        Self(Arc::new(Shared {
+            catalog,
+            growth,
+            left_out: Arc::default(),
+            ..Shared::clone(&self.0)
+        }))
     }
 
     /// A table of the transaction's own may so lose columns that it has gained. The footers that gave

@@ -1,6 +1,6 @@
 //! Stored tables, as SQL sees them: where their files are asked for, and what a write adds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
@@ -41,7 +41,20 @@ pub struct FileCounts {
     pub bytes: Option<Bytes>,
 }
 
+pub type LeftOut = HashSet<FileId>;
+
 impl Tables {
+    /// The transaction's queries do not read these committed files, for as long as the result is held.
+    pub fn leave_out(&self, files: LeftOut) -> Arc<LeftOut> {
+        let files = Arc::new(files);
+        *self.0.left_out.lock() = Arc::downgrade(&files);
+        files
+    }
+
+    pub(super) fn left_out(&self) -> Option<Arc<LeftOut>> {
+        self.0.left_out.lock().upgrade()
+    }
+
     /// Until this is called, there are no stored tables to read.
     pub fn find_stored_files_with(&self, stored: Arc<dyn StoredFiles>) {
         self.0.stored.get_or_init(|| stored);
@@ -59,7 +72,13 @@ impl Tables {
     }
 
     pub(super) async fn pin_stored(&self, tables: Vec<Arc<Table>>) -> Result<Vec<PinnedTable>> {
-        let files = self.files_of(&tables).await?;
+        let mut files = self.files_of(&tables).await?;
+        if let Some(left_out) = self.left_out() {
+            let is_read = |it: &ListedFile| {
+                it.file.stored.as_ref().is_none_or(|it| !left_out.contains(&it.id))
+            };
+            files.iter_mut().for_each(|files| files.retain(is_read));
+        }
         Ok(tables.into_iter().zip(files).map(|(it, files)| PinnedTable::new(it, files)).collect())
     }
 

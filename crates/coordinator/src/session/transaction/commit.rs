@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use itertools::Itertools;
-use pivotwell_catalog::{Scope, Table, conflict, is_conflict, keys_conflict};
+use pivotwell_catalog::{KeysInDoubt, Scope, Table, conflict, is_conflict, keys_conflict};
 use pivotwell_dialect::{SCHEMA, quote_identifier};
 use pivotwell_protocol::{Error, Result, SqlState, Term};
 
@@ -22,6 +22,9 @@ use crate::storage::lost_file;
 const MOST_TRIES: u32 = 100;
 /// Of one that replaces a table with what it reads of it, and so writes all of it each time.
 const MOST_TRIES_TO_REPLACE: u32 = 8;
+/// How long other writes to a table wait at first for one that checks its keys again.
+const SHORTEST_TURN: Duration = Duration::from_secs(2);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
 
 impl Session {
     /// Runs a statement in the open transaction, or in a new one. One that makes the only change
@@ -172,26 +175,54 @@ impl Session {
         }
         let committing = || self.engine.storage.committing(catalog.clone(), writes.clone());
         let author = Some(self.admission.author(&self.identity));
-        if transaction.kind == Kind::Statement {
-            return committing().commit(author, term).await;
+        let mut first = committing();
+        if transaction.kind != Kind::Statement {
+            self.interrupt.guard(first.secure()).await?;
         }
-        let (mut doubted, mut tries) = (Vec::<Arc<Table>>::new(), 0);
+        let mut outcome = first.commit(author.clone(), term).await;
+        if outcome != Err(keys_conflict()) {
+            return outcome;
+        }
+        let (mut turn, mut tries) = (SHORTEST_TURN, 1);
+        while outcome == Err(keys_conflict()) && tries < MOST_TRIES {
+            let trying = async {
+                let mut committing = committing();
+                self.interrupt.guard(committing.secure()).await?;
+                self.await_turn(turn).await?;
+                let began = Instant::now();
+                self.check_keys_in_doubt().await?;
+                let outcome = committing.commit(author.clone(), term).await;
+                (turn, tries) = (turn.max(2 * began.elapsed()), tries + 1);
+                outcome
+            };
+            outcome = trying.await;
+        }
+        if outcome.is_err() {
+            // Otherwise it lapses.
+            let _ = self.engine.threads.finish(async move { catalog.end_turn() }).await;
+        }
+        outcome
+    }
+
+    /// Once it returns, no other write to the transaction's tables with keys commits for `term`.
+    async fn await_turn(&self, term: Duration) -> Result<()> {
         loop {
-            let (began, mut committing) = (Instant::now(), committing());
-            tries += 1;
-            self.interrupt.guard(committing.secure()).await?;
-            for table in &doubted {
-                self.check_keys(table).await?;
+            let catalog = self.tables().catalog().clone();
+            if self.engine.threads.finish(async move { catalog.take_turn(term) }).await? {
+                return Ok(());
             }
-            match committing.commit(author.clone(), term).await {
-                Err(error) if error == keys_conflict() && tries < MOST_TRIES => {}
-                outcome => return outcome,
-            }
-            let catalog = catalog.clone();
-            let asking = async move { catalog.refresh().and_then(|()| catalog.keys_in_doubt()) };
-            doubted = self.off_thread(asking).await?;
-            self.back_off(began.elapsed(), tries - 1).await?;
+            self.back_off(BETWEEN_LOOKS, 2).await?;
         }
+    }
+
+    async fn check_keys_in_doubt(&self) -> Result<()> {
+        let catalog = self.tables().catalog().clone();
+        let asking = async move { catalog.refresh().and_then(|()| catalog.keys_in_doubt()) };
+        for KeysInDoubt { table, checked } in self.off_thread(asking).await? {
+            let _left_out = self.tables().leave_out(checked);
+            self.check_keys(&table).await?;
+        }
+        Ok(())
     }
 
     /// Fails if a key is twice among the transaction's rows and those that have committed by now.
@@ -219,6 +250,8 @@ impl Session {
             let message = "duplicate key value violates unique constraint";
             return Err(match self.in_transaction() {
                 true => conflict(name).with_detail(detail),
+                // It runs again, and may then make other rows.
+                false if !self.outlasts_statement() => conflict(name).with_detail(detail),
                 false => Error::new(SqlState::UNIQUE_VIOLATION, message).with_detail(detail),
             });
         }

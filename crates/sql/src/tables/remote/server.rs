@@ -149,7 +149,8 @@ impl TableServer {
             let files = self.lists.get(number).ok_or_else(|| Error::internal("no such files"))?;
             table.files = files.to_vec();
         }
-        let counted = counted.into_iter().filter_map(|(name, rows)| {
+        let are_whole = self.tables.left_out().is_none();
+        let counted = counted.into_iter().filter(|_| are_whole).filter_map(|(name, rows)| {
             Some((self.pinned.iter().rfind(|it| it.name() == name)?.table().clone(), rows))
         });
         let program = Program::unread(&program).map_err(to_error)?;
