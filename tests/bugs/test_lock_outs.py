@@ -1,4 +1,4 @@
-"""A user who is demoted or locked out cannot undo that, and none sees what is an administrator's."""
+"""A user who is demoted or locked out cannot undo that, and a reader sees only her own."""
 
 from concurrent.futures import ThreadPoolExecutor
 

@@ -97,7 +97,8 @@ fn back_up_a_backup(from: &Path, to: &Path) -> Result<bool> {
     let scratch = tempfile::tempdir().map_err(|cause| unusable(from, &cause))?;
     let own = scratch.path().join("backup.db");
     copy_file(from, &own)?;
-    back_up(&own.to_string_lossy(), to).map(|_| true)
+    let opened = Database::open(&own.to_string_lossy())?;
+    back_up(&opened.place(), to).map(|_| true)
 }
 
 /// Gives a coordinator that runs the time to have a quorum confirm the write of `revision`.
