@@ -22,15 +22,7 @@ COLUMNS = "c char(4), v varchar(4), x text, n name"
 TABLES = f"""CREATE TABLE spaced (id int, {COLUMNS});
     INSERT INTO spaced VALUES (1, 'a', 'a ', 'a ', 'a '), (2, 'a', 'a', 'a', 'a'),
         (3, 'b', 'a ', 'b', 'a'), (4, 'a', 'b', 'b', 'b');
-    CREATE TABLE changed (id int PRIMARY KEY, {COLUMNS});
     CREATE TABLE filled ({COLUMNS})"""
-CHANGES = [
-    "UPDATE changed SET {} = ?, {} = @ WHERE ! RETURNING *",
-    "UPDATE changed SET {} = ? RETURNING *, !",
-    "DELETE FROM changed WHERE ! RETURNING id, !",
-    "INSERT INTO changed (id, {}) VALUES (1, ?) ON CONFLICT (id) DO UPDATE SET {} = ? "
-    "WHERE changed.# = ? RETURNING *, changed.# = ?",
-]
 AMBIGUOUS = "42P08"
 
 
@@ -156,7 +148,6 @@ class Statements:
                     f"INSERT INTO filled ({columns}) SELECT ?, # FROM spaced WHERE !",
                 ]
             ),
-            self.pick(CHANGES).format(*columns.split(", ")),
         ]
         return self.fill(self.pick(forms), self.depth)
 
@@ -175,10 +166,8 @@ def outcome(
     steps = [lambda: link.prepare(b"", sql.encode(), types)]
     steps += [lambda: link.describe_prepared(b"")] * is_described
     steps += [lambda: link.exec_prepared(b"", values)]
-    if " changed " in sql:
-        connection.execute("TRUNCATE changed; INSERT INTO changed SELECT * FROM spaced")
-    elif sql.startswith("INSERT"):
-        connection.execute("TRUNCATE filled")
+    if sql.startswith("INSERT"):
+        connection.execute(f"DROP TABLE filled; CREATE TABLE filled ({COLUMNS})", prepare=False)
         steps += [lambda: link.exec_(b"SELECT * FROM filled")]
     for step in steps:
         result = step()

@@ -120,7 +120,7 @@ impl Insertion {
     pub fn prepare_values(&mut self, source: &mut ast::Query) {
         let SetExpr::Values(values) = source.body.as_mut() else { return };
         for (at, &position) in self.positions.iter().enumerate() {
-            let spelled = spelled(self.field(position).data_type());
+            let spelled = spelled_column(self.field(position));
             for (row, cells) in values.rows.iter_mut().enumerate() {
                 let Some(cell) = cells.get_mut(at) else { continue };
                 if matches!(cell, ast::Expr::Identifier(word) if word.quote_style.is_none() && folded(word) == "default")
@@ -331,6 +331,19 @@ fn is_parameter(cell: &ast::Expr) -> bool {
     }
 }
 
+/// The type that a parameter has if it is stored in this column.
+fn spelled_column(column: &Field) -> Option<ast::DataType> {
+    match SqlType::of(column).base {
+        _ if !column.data_type().is_string() => spelled(column.data_type()),
+        BaseType::Byte => parse_type("\"char\""),
+        own => parse_type(own.name()),
+    }
+}
+
+fn parse_type(name: &str) -> Option<ast::DataType> {
+    Parser::new(&GenericDialect).try_with_sql(name).and_then(|mut it| it.parse_data_type()).ok()
+}
+
 fn spelled(data_type: &DataType) -> Option<ast::DataType> {
     use DataType::*;
     let name = match data_type {
@@ -353,7 +366,7 @@ fn spelled(data_type: &DataType) -> Option<ast::DataType> {
         _ if Json::of(data_type) == Some(Json::Binary) => "JSONB",
         _ => return None,
     };
-    Parser::new(&GenericDialect).try_with_sql(name).and_then(|mut it| it.parse_data_type()).ok()
+    parse_type(name)
 }
 
 fn check_assignable(given: &DataType, column: &Field) -> Result<()> {
