@@ -260,3 +260,55 @@ def test_f48_codes_stay_text(client, name, write, tmp_path, fields):
     write(only="\n".join(["v", *fields]))
     client.execute(create(name, tmp_path, "CSV"))
     assert sorted(client.run(f"SELECT v FROM {name}").rows) == sorted((it,) for it in fields)
+
+
+@pytest.mark.parametrize(
+    ("rows", "columns"),
+    [
+        ("(1, 100), (2, 200)", ""),
+        ("(1, 100), (2, 200)", "(id INT, kg INT)"),
+        ("('AMS', 1.5), ('OSL', 2)", ""),
+        ("('AMS', 7)", ""),
+        ("(NULL, true), (1, false)", ""),
+        ("('AMS', DATE '2026-03-01'), ('OSL', NULL)", ""),
+        ("('01234'), ('05678')", ""),
+        ("('AMS', 'north'), ('OSL', 'north')", ""),
+        ("('AMS', NULL), ('OSL', 2)", "(depot TEXT, kg INT)"),
+        ("('AMS'), ('OSL')", "(depot TEXT)"),
+    ],
+)
+def test_led2_a_first_row_is_not_taken_for_a_header(client, name, tmp_path, rows, columns):
+    client.execute(f"COPY (VALUES {rows}) TO '{tmp_path}/x.csv'")
+    statement = create(f"{name} {columns}", tmp_path, "CSV")
+    assert_fails(client, statement, "22P04", "x.csv", "('header' 'false')")
+    client.execute(f"{statement} OPTIONS ('header' 'false')")
+    assert client.run(f"SELECT count(*) FROM {name}").rows == [(rows.count("("),)]
+
+
+@pytest.mark.parametrize(
+    ("text", "columns", "clauses"),
+    [
+        ("id,2025\n1,5\n", "", ""),
+        (",t\n0,1.5\n", "", ""),
+        ("q1,q22\nyes,no\n", "", ""),
+        ("Depot Name,Town\nAMS,Amsterdam\n", "(depot TEXT, city TEXT)", ""),
+        ("Key,Town\n1,Amsterdam\n", "(id INT, city TEXT)", ""),
+        ("2025,2026\n1,5\n", '("2025" INT, "2026" INT)', ""),
+        ("2025,2026\n1,5\n", "", "OPTIONS ('header' 'true')"),
+    ],
+)
+def test_a_header_that_shows_itself_is_one(client, name, write, tmp_path, text, columns, clauses):
+    write(only=text)
+    client.execute(create(f"{name} {columns}", tmp_path, "CSV", clauses))
+    assert client.run(f"SELECT count(*) FROM {name}").rows == [(1,)]
+
+
+@pytest.mark.parametrize("below", ["", "/scans.csv"])
+def test_lak5_a_folders_mark_hides_no_files(lake, client, name, below):
+    for key, text in [("scans.csv", b""), ("scans.csv/part-0.csv", b"id\n1\n2\n")]:
+        lake.store.client.put_object(Bucket="lake", Key=f"open/{name}/{key}", Body=text)
+    location = f"s3://lake/open/{name}{below}"
+    client.execute(f"{create(name, location, 'CSV')}; CREATE TABLE {name}_s (id INT)")
+    client.execute(f"COPY {name}_s FROM '{location}' (FORMAT csv, HEADER)")
+    for table in (name, f"{name}_s"):
+        assert client.run(f"SELECT count(*) FROM {table}").rows == [(2,)]
