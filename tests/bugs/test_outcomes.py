@@ -14,6 +14,7 @@ import adbc_driver_flightsql.dbapi as adbc
 import psycopg
 import pytest
 from pyarrow import ArrowException
+from pyarrow.flight import FlightCallOptions, FlightClient
 
 from harness import flight
 from harness.cluster import Cluster, wait_until
@@ -378,3 +379,24 @@ def test_rev2_an_export_is_not_published_before_the_catalog_is_proven(tmp_path):
         time.sleep(6)
         session.cancel()
         assert (export.result(), file.read_text()) == ("57014", "old")
+
+
+@pytest.mark.parametrize("rows", [20_000, 100_000])
+@pytest.mark.parametrize("reads_ahead", [0, 1])
+def test_n15_unread_answers_never_make_a_call_hang(cluster, rows, reads_ahead):
+    address, options = cluster.addresses["flight"], [("grpc.http2.bdp_probe", reads_ahead)]
+    call, readers = flight.query(f"SELECT * FROM generate_series(1, {rows})"), []
+    with FlightClient(f"grpc://{address}", generic_options=options) as client:
+
+        def begin_to_read() -> None:
+            [endpoint] = client.get_flight_info(call, FlightCallOptions(timeout=30)).endpoints
+            readers.append(client.do_get(endpoint.ticket))
+
+        assert next(filter(None, (told(begin_to_read) for _ in range(200))), None) in (
+            None,
+            "53400",
+        )
+        assert len(readers) >= 128
+        assert {it.read_all().num_rows for it in readers} == {rows}
+        begin_to_read()
+        assert readers[-1].read_all().num_rows == rows

@@ -17,6 +17,7 @@ mod flight_session;
 mod incoming;
 mod metadata;
 mod options;
+mod outgoing;
 mod pages;
 mod parameters;
 mod pass;
@@ -41,7 +42,10 @@ use visit::Visit;
 
 /// What TLS calls HTTP/2.
 pub const ALPN: &[u8] = b"h2";
-const CALLS_AT_ONCE: u32 = 128;
+/// How many answers a connection may be reading.
+const READS_AT_ONCE: u32 = 128;
+/// How many calls it may have, with those. Any more are refused.
+const CALLS_AT_ONCE: u32 = 4 * READS_AT_ONCE;
 
 /// What all connections share.
 #[derive(Clone)]
@@ -89,7 +93,9 @@ impl Server {
         let calls = service_fn(|request| visit.clone().answer(request));
         let connection = cork::corked(socket, |socket| {
             http2::Builder::new(TokioExecutor::new())
-                .max_concurrent_streams(CALLS_AT_ONCE)
+                // At such a limit a client's library holds calls back without a word. It also counts
+                // answers that it has received whole, and that its program has not read.
+                .max_concurrent_streams(None)
                 .serve_connection(TokioIo::new(socket), calls)
         });
         let unwelcome = async {

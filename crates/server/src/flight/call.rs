@@ -1,13 +1,14 @@
 //! The statements of one call. Outside a block they are one transaction.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use futures::TryFutureExt;
 use pivotwell_coordinator::session::{
     Answer, ArrowNumeric, Done, Outcome, Parameter, Session, Statement, needs_session_token,
 };
 use pivotwell_protocol::{Error, Result, SqlState};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::client::Restrictions;
 use super::contract::malformed;
@@ -24,6 +25,8 @@ pub struct Notes {
     /// It has changed something beyond its session, or may have.
     pub has_effects: AtomicBool,
     pub ends_transaction: AtomicBool,
+    /// Its place among the answers that its connection is reading.
+    pub read: OnceLock<Arc<OwnedSemaphorePermit>>,
 }
 
 #[derive(Default)]

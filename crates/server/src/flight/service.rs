@@ -16,6 +16,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use pivotwell_protocol::{Error, Result, SqlState};
 use prost::Message;
+use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::actions::ACTIONS;
@@ -27,7 +28,7 @@ use super::pages::{client_schema, message, schema_bytes, schema_message};
 use super::prepared::{Prepared, no_columns};
 use super::results::{Confirmations, Delivery, Start};
 use super::transactions::Scope;
-use super::{Server, metadata, parameters};
+use super::{READS_AT_ONCE, Server, metadata, outgoing, parameters};
 use pivotwell_coordinator::listener::{Peer, is_local};
 use pivotwell_coordinator::session::{LatestQuery, Outcome, Parameter};
 
@@ -38,6 +39,8 @@ pub struct Service {
     pub peer: Peer,
     pub client: Client,
     pub notes: Arc<Notes>,
+    /// Its connection's.
+    pub reads: Arc<Semaphore>,
     /// The address that the client called.
     pub reached_as: String,
     pub server: Server,
@@ -267,6 +270,8 @@ impl Service {
         confirmations: Option<Confirmations>,
     ) -> Result<Messages<FlightData>> {
         let position = Position::of_ticket(ticket)?;
+        let permit = outgoing::permit(&self.reads, READS_AT_ONCE, "unread answers");
+        let permit = permit.map_err(|error| position.result.failure(error))?;
         // What an earlier reader has yet to confirm must not count once this one has been let in.
         let results = &self.server.results;
         results
@@ -274,6 +279,7 @@ impl Service {
             .inspect(|it| results.renew(it));
         let delivery = self.find(position).await?;
         let messages = results.read(delivery, position.bookmark(), confirmations);
+        self.notes.read.get_or_init(|| permit);
         Ok(messages.map_err(move |error| status(position.result.failure(error))).boxed())
     }
 

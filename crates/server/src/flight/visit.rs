@@ -16,20 +16,22 @@ use hyper::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use hyper::{Request, Response};
 use parking_lot::Mutex;
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tonic::body::Body;
 use tonic::codegen::Service as _;
 use tonic::{Code, Status};
 
-use super::Server;
 use super::call::Notes;
 use super::client::Client;
 use super::contract::{BETWEEN_TOKEN_AND_SESSION, SESSION_HEADER, USER_HEADER, malformed, status};
 use super::flight_session::FlightSession;
 use super::incoming::Allowance;
+use super::outgoing::{Permitted, permit};
 use super::pass::{Carried, Record};
 use super::service::Service;
 use super::transactions;
+use super::{CALLS_AT_ONCE, READS_AT_ONCE, Server};
 use pivotwell_coordinator::listener::Peer;
 use pivotwell_coordinator::logins::Login;
 use pivotwell_coordinator::session::is_variable;
@@ -44,6 +46,9 @@ pub struct Visit {
     flight_session: Mutex<Option<Arc<FlightSession>>>,
     /// Held while a session is begun.
     admitting: tokio::sync::Mutex<()>,
+    /// Has a permit for each answer that it may yet begin to read.
+    reads: Arc<Semaphore>,
+    calls: Arc<Semaphore>,
     pub logged_in: CancellationToken,
 }
 
@@ -57,7 +62,9 @@ enum Credentials {
 impl Visit {
     pub fn new(server: Server, peer: Peer) -> Self {
         let (flight_session, admitting, logged_in) = Default::default();
-        Self { server, peer, flight_session, admitting, logged_in }
+        let [reads, calls] =
+            [READS_AT_ONCE, CALLS_AT_ONCE].map(|it| Arc::new(Semaphore::new(it as usize)));
+        Self { server, peer, flight_session, admitting, reads, calls, logged_in }
     }
 
     pub async fn answer(
@@ -77,6 +84,7 @@ impl Visit {
         request: Request<Incoming>,
         notes: &Arc<Notes>,
     ) -> Result<Response<Body>> {
+        let place = permit(&self.calls, CALLS_AT_ONCE, "calls")?;
         let (flight_session, token) = self.admit(request.headers()).await?;
         let allowance = Allowance::new(flight_session.account.clone())?;
         flight_session.failing(flight_session.obey(settings_in(request.headers())).await).await?;
@@ -85,6 +93,7 @@ impl Visit {
         let client = Client::new(request.headers(), shown.as_ref());
         let service = Service {
             notes: notes.clone(),
+            reads: self.reads.clone(),
             client,
             peer: self.peer,
             reached_as,
@@ -101,6 +110,9 @@ impl Visit {
         let request = request.map(|body| allowance.clone().meter(body, MAX_REQUEST_BYTES));
         let Ok(mut response) =
             service.max_decoding_message_size(MAX_REQUEST_BYTES).call(request).await;
+        for permit in notes.read.get().into_iter().chain([&place]) {
+            response = response.map(|body| Body::new(Permitted(body, permit.clone())));
+        }
         // A message that is too long is refused before the service sees it.
         if Status::from_header_map(response.headers())
             .is_some_and(|it| it.code() == Code::OutOfRange)
