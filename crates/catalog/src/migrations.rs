@@ -39,6 +39,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("commit-ids"),
     migration!("catalog-replicas"),
     migration!("first-catalog-replicas"),
+    migration!("unsettled"),
 ];
 
 /// Rises with every change of the layout.

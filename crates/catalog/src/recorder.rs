@@ -6,13 +6,15 @@
 //! - While the database is away they wait, and are tried again. That is safe even after a commit
 //!   whose outcome is unknown, because a change that is made twice changes nothing.
 
+pub(crate) mod unsettled;
+
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
-use pivotwell_protocol::{Adaptation, Error, Owner, Result, Save, SqlState, Term, Totals};
+use pivotwell_protocol::{Adaptation, EpochId, Error, Owner, Result, Save, SqlState, Term, Totals};
 
 use crate::database::Runs;
 use crate::{Database, Durability, QueryState, Transaction, Value, values};
@@ -30,6 +32,10 @@ pub enum QueryChange {
     },
     Queued(bool),
     Save(Save),
+    /// It is a write whose transaction has yet to commit, at a coordinator with this epoch.
+    Uncommitted(EpochId),
+    /// Its export may be in place from now on.
+    Publishing,
     /// Its export is in place. So it has finished, also if it was given up while it published.
     Published,
     /// It is a write that has finished, in a transaction that will not commit it. So it has failed.
@@ -143,7 +149,11 @@ impl Writer {
         };
         let statements = || {
             let denials = (DENY.to_owned(), self.denials.lock().iter().map(denial).collect());
-            statements(batch).into_iter().chain([denials, rollbacks(batch)]).collect()
+            statements(batch)
+                .into_iter()
+                .chain([denials])
+                .chain(unsettled::statements(batch))
+                .collect()
         };
         // No work is done under a plan version that a loss of power could take out of the log,
         // and no client hears of an end that it could take out of the history.
@@ -151,6 +161,7 @@ impl Writer {
             QueryChange::Save(save) => !save.pivots.is_empty(),
             QueryChange::Published | QueryChange::RolledBack | QueryChange::End { .. } => true,
             QueryChange::Begin { .. } | QueryChange::Queued(_) => false,
+            QueryChange::Uncommitted(_) | QueryChange::Publishing => false,
         };
         let durability =
             if batch.iter().any(is_acted_on) { Durability::Now } else { Durability::Soon };
@@ -223,7 +234,8 @@ pub(crate) const FAIL_OVER: &str = "UPDATE queries SET state = 'failed', sqlstat
 const DENY: &str = "UPDATE queries SET state = 'failed', error = $3, sqlstate = $4
     WHERE query_id = $1 AND epoch = $2 AND state = 'finished'";
 
-const PUBLISH: &str = "UPDATE queries SET state = 'finished', error = NULL, sqlstate = NULL
+const PUBLISH: &str = "UPDATE queries SET state = 'finished', error = NULL, sqlstate = NULL,
+        unsettled = NULL
     WHERE query_id = $1 AND epoch = $2";
 
 const FORGET: &str = "DELETE FROM journals WHERE query_id = $1
@@ -259,18 +271,10 @@ fn statements(batch: &[Pending]) -> [Runs; 9] {
             QueryChange::End { .. } => ended.push(values![term.query].into()),
             QueryChange::Begin { owner, .. } => *owners = vec![values![owner].into()],
             QueryChange::Queued(_) | QueryChange::RolledBack => {}
+            QueryChange::Uncommitted(_) | QueryChange::Publishing => {}
         }
     }
     statements
-}
-
-/// They come after the ends, which they correct.
-fn rollbacks(batch: &[Pending]) -> Runs {
-    let (message, state) = ("the write was rolled back", SqlState::TRANSACTION_ROLLBACK);
-    let undone = batch.iter().filter(|it| matches!(it.change, QueryChange::RolledBack));
-    let rows =
-        undone.map(|it| values![it.term.query, it.term.epoch, message, state.as_str()].into());
-    (DENY.to_owned(), rows.collect())
 }
 
 /// The places of the changes whose updates found no row.
@@ -279,7 +283,10 @@ fn fenced(batch: &[Pending], changed: &[Vec<u64>]) -> HashSet<usize> {
     let refused = |(_, pending): &(usize, &Pending)| match pending.change {
         QueryChange::Begin { .. } | QueryChange::Published | QueryChange::RolledBack => false,
         QueryChange::End { .. } => ends.next() != Some(&1),
-        QueryChange::Queued(_) | QueryChange::Save(_) => updates.next() != Some(&1),
+        QueryChange::Uncommitted(_) => false,
+        QueryChange::Queued(_) | QueryChange::Publishing | QueryChange::Save(_) => {
+            updates.next() != Some(&1)
+        }
     };
     batch.iter().enumerate().filter(refused).map(|(place, _)| place).collect()
 }
@@ -313,8 +320,11 @@ fn update(Pending { term, change, at, .. }: &Pending) -> Option<[Value; 20]> {
         QueryChange::Begin { .. } | QueryChange::Published | QueryChange::RolledBack => {
             return None;
         }
+        QueryChange::Uncommitted(_) => return None,
         QueryChange::Queued(true) => (Some(QueryState::Queued), None, None, None),
-        QueryChange::Queued(false) => (Some(QueryState::Running), None, None, None),
+        QueryChange::Queued(false) | QueryChange::Publishing => {
+            (Some(QueryState::Running), None, None, None)
+        }
         QueryChange::Save(save) => (None, None, None, Some(&save.totals)),
         QueryChange::End { totals, error } => {
             let state = match error {

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{Error, Result, Term, WriteId, WrittenFile};
+use pivotwell_protocol::{Error, QueryId, Result, Term, WriteId, WrittenFile};
 
 pub use self::keys::KeysInDoubt;
 use crate::contents::{Contents, Edit, Meaning, Written, conflict, conflict_for, is_conflict};
@@ -35,6 +35,8 @@ pub(crate) struct Uncommitted {
     recoveries: u64,
     /// What it holds its [turns](keys) as, once it has asked for one.
     turn: Option<String>,
+    /// Its writes whose rows in the history wait for its commit.
+    unsettled: Vec<QueryId>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -152,8 +154,14 @@ impl Catalog {
     /// A handle whose changes wait for [`Self::commit`]. Its clones share them.
     pub fn begin(&self, scope: Scope) -> Self {
         let recoveries = self.recoveries();
-        let uncommitted =
-            Uncommitted { scope, edits: Vec::new(), shown: None, recoveries, turn: None };
+        let uncommitted = Uncommitted {
+            scope,
+            edits: Vec::new(),
+            shown: None,
+            recoveries,
+            turn: None,
+            unsettled: Vec::new(),
+        };
         Self(self.0.clone(), Some(Arc::new(Mutex::new(uncommitted))))
     }
 
@@ -310,6 +318,14 @@ impl Catalog {
         uncommitted.shown.take().map_or(Ok(()), |(base, _)| uncommitted.rebase(base).map(drop))
     }
 
+    /// For a write that is about to end before its transaction does.
+    pub fn note_uncommitted(&self, write: Term) {
+        if let Some(uncommitted) = self.1.as_ref().filter(|_| self.has_changes()) {
+            uncommitted.lock().unsettled.push(write.query);
+            self.record(write, crate::QueryChange::Uncommitted(*self.0.epoch.lock()), drop);
+        }
+    }
+
     /// Makes all of the edits last, or none.
     pub fn commit(&self, commit: &Commit) -> Result<()> {
         let uncommitted = self.1.as_ref().ok_or_else(|| Error::internal("nothing is to commit"))?;
@@ -326,6 +342,7 @@ impl Catalog {
         // An epoch begins only once the one before it is closed, so the first write decides.
         let revision = commit.writes.first().map(|it| revise_in(db, it.write.epoch)).transpose()?;
         commit.term.iter().try_for_each(|it| crate::recorder::finish_write(db, *it))?;
+        crate::recorder::unsettled::settle(db, &uncommitted.unsettled)?;
         let shared = &self.0;
         let (tables, views) = (shared.tables.within(db)?.1, shared.views.within(db)?);
         let before = Contents::new(tables, views, shared.users.within(db)?);

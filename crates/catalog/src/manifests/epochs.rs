@@ -119,8 +119,8 @@ impl Catalog {
     pub fn close_silent_epochs(&self, last: &[SignOfLife]) -> Result<()> {
         let sql = format!("UPDATE epochs SET closed = 1 WHERE id = $1 AND {SIGN_OF_LIFE} = $2");
         self.database().write_rows(Durability::Soon, |db| {
-            db.execute_each(&sql, last.iter().map(|it| values![it.epoch.0 as i64, it.sign]))
-                .map(drop)
+            db.execute_each(&sql, last.iter().map(|it| values![it.epoch.0 as i64, it.sign]))?;
+            self.roll_back_writes_of(db, last.iter().map(|it| it.epoch))
         })
     }
 

@@ -207,7 +207,7 @@ impl Exporter {
     async fn may_publish(&self) -> Result<()> {
         let Writer { engine, record, interrupt, .. } = &self.writer;
         let checking = async {
-            record.check_owned().await?;
+            record.begin_publishing().await?;
             let Some(proof) = self.proof else { return Ok(()) };
             engine.storage.check_proof(proof).await
         };

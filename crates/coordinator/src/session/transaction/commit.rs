@@ -82,6 +82,7 @@ impl Session {
                     if let Some(transaction) = self.transaction.as_mut().filter(|_| outcome.is_ok())
                     {
                         transaction.uncommitted.terms.push(write.record.owned.term);
+                        transaction.tables.catalog().note_uncommitted(write.record.owned.term);
                     }
                     let recorded = write.record_or_fail(outcome.as_ref().err()).await;
                     outcome = outcome.and_then(|it| recorded.map(|()| it));
