@@ -400,3 +400,48 @@ def test_n15_unread_answers_never_make_a_call_hang(cluster, rows, reads_ahead):
         assert {it.read_all().num_rows for it in readers} == {rows}
         begin_to_read()
         assert readers[-1].read_all().num_rows == rows
+
+
+@pytest.mark.filterwarnings("ignore:Cannot disable autocommit")
+def test_cli13_a_connection_from_during_an_outage_keeps_no_rolled_back_row(own_cluster):
+    assert rows_or_none(own_cluster, "CREATE TABLE t (a int)") == []
+    own_cluster.coordinator.kill()
+    with flight.connect(own_cluster) as connection, connection.cursor() as cursor:
+        own_cluster.restart(own_cluster.coordinator)
+        wait_until(lambda: not told(cursor.execute, "SELECT * FROM t"), "the driver to connect")
+        connection.adbc_get_info()
+        assert told(cursor.execute, insert(1)) == told(cursor.executescript, insert(2)) == "25006"
+        connection.rollback()
+    assert rows_or_none(own_cluster, "SELECT * FROM t") == []
+
+
+def test_cli13_one_that_was_only_cut_off_may_write(cluster, db):
+    proxy = Proxy(cluster.addresses["flight"])
+    with adbc.connect(f"grpc://{proxy.address}", autocommit=True) as connection:
+        for a in 1, 2:
+            proxy.cut()
+            with connection.cursor() as cursor:
+                cursor.executescript(insert(a))
+    assert keys(db) == [1, 2]
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "state"),
+    [
+        ("SAVEPOINT s", "ROLLBACK TO s", None),
+        ("SAVEPOINT s; SAVEPOINT inner_one", "RELEASE inner_one; ROLLBACK TO s", None),
+        ("SAVEPOINT s", "SAVEPOINT later; ROLLBACK TO later", "25P02"),
+        ("SAVEPOINT s; ROLLBACK TO s", "RELEASE s", "25P02"),
+    ],
+)
+def test_cli14_a_query_fails_its_transaction_unless_it_was_undone(
+    cluster, db, before, after, state
+):
+    fails_late = """SELECT CASE WHEN g = 1000000 THEN date 'infinity' END, md5(g::text)
+        FROM generate_series(1, 1000000) t(g) ORDER BY g"""
+    client = SqlClient(cluster.addresses["flight"], "ada", "x")
+    client.run(f"BEGIN; {insert(1)}; {before}")
+    [endpoint] = client.client.get_flight_info(flight.query(fails_late), client.options).endpoints
+    client.run(after)
+    assert told(client.client.do_get(endpoint.ticket, client.options).read_all) == "0A000"
+    assert (told(client.run, "COMMIT"), keys(db)) == (state, [] if state else [1])

@@ -25,6 +25,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_sql::tables::Tables;
 use pivotwell_sql::tables::remote::Listings;
 use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
 
 pub use self::drivers::Aside;
 pub use self::modes::{Control, Isolation, Modes};
@@ -97,12 +98,16 @@ struct Savepoint {
     /// See [`Session::savepoints_made`].
     number: u64,
     mark: Mark,
+    /// Cancelled by a rollback to it, or to one before it.
+    undone: CancellationToken,
     _charge: Charge,
 }
 
 /// An answer's tie to the transaction in which it began.
 pub struct Origin {
     failed: Arc<AtomicBool>,
+    /// That of the last savepoint before it.
+    undone: Option<CancellationToken>,
     /// The query may read their files after the transaction has ended.
     _writes: Vec<Arc<Write>>,
 }
@@ -143,7 +148,9 @@ impl Remains {
 
 impl Origin {
     pub fn fail(&self) {
-        self.failed.store(true, Relaxed);
+        if !self.undone.as_ref().is_some_and(CancellationToken::is_cancelled) {
+            self.failed.store(true, Relaxed);
+        }
     }
 }
 
@@ -341,8 +348,11 @@ impl Session {
     }
 
     pub(super) fn origin(&self) -> Option<Origin> {
-        let origin =
-            |it: &Transaction| Origin { failed: it.failed.clone(), _writes: it.writes.clone() };
+        let origin = |it: &Transaction| Origin {
+            failed: it.failed.clone(),
+            undone: it.savepoints.last().map(|last| last.undone.clone()),
+            _writes: it.writes.clone(),
+        };
         self.transaction.as_ref().map(origin)
     }
 
@@ -661,7 +671,8 @@ impl Session {
             let message = format!("a transaction has at most {MOST_SAVEPOINTS} savepoints");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        transaction.savepoints.push(Savepoint { name, number, mark, _charge });
+        let undone = undone_with(&transaction.savepoints);
+        transaction.savepoints.push(Savepoint { name, number, mark, undone, _charge });
         Ok(())
     }
 
@@ -669,6 +680,8 @@ impl Session {
     async fn roll_back_to(&mut self, name: &str) -> Result<u64> {
         let (transaction, at) = self.find_savepoint("ROLLBACK TO SAVEPOINT", name)?;
         transaction.savepoints.truncate(at + 1);
+        let afresh = undone_with(&transaction.savepoints[..at]);
+        std::mem::replace(&mut transaction.savepoints[at].undone, afresh).cancel();
         let Savepoint { number, ref mark, .. } = transaction.savepoints[at];
         let mark = mark.clone();
         transaction.tables.roll_back_to(mark.edits)?;
@@ -720,6 +733,11 @@ impl Transaction {
         let message = format!("transaction {what} must be set before any query");
         Err(Error::new(SqlState::ACTIVE_TRANSACTION, message))
     }
+}
+
+/// For a savepoint that follows the `earlier` ones.
+fn undone_with(earlier: &[Savepoint]) -> CancellationToken {
+    earlier.last().map_or_else(CancellationToken::new, |it| it.undone.child_token())
 }
 
 fn aborted() -> Error {

@@ -25,6 +25,8 @@ pub struct Notes {
     /// It has changed something beyond its session, or may have.
     pub has_effects: AtomicBool,
     pub ends_transaction: AtomicBool,
+    /// It tells a driver that is connecting that there are transactions.
+    pub informs: AtomicBool,
     /// Its place among the answers that its connection is reading.
     pub read: OnceLock<Arc<OwnedSemaphorePermit>>,
 }

@@ -43,6 +43,8 @@ pub struct Restrictions {
     pub is_stateless: bool,
     /// Write, unless the session has opted in.
     may_be_jdbc: bool,
+    /// Write at all.
+    ignores_rollbacks: bool,
 }
 
 impl Client {
@@ -71,10 +73,12 @@ impl Client {
     }
 
     /// `is_unlike_jdbc` says that the call has a form that Arrow's JDBC driver never sends.
-    pub fn restrictions(self, is_unlike_jdbc: bool) -> Restrictions {
+    pub fn restrictions(self, is_unlike_jdbc: bool, is_uninformed: bool) -> Restrictions {
         let may_be_jdbc =
             self.library == Library::Jdbc || self.library == Library::Java && !is_unlike_jdbc;
-        Restrictions { is_stateless: !self.has_pass, may_be_jdbc }
+        // ADBC asks once whether there are transactions, and takes any failure for a no.
+        let ignores_rollbacks = self.is_adbc() && is_uninformed;
+        Restrictions { is_stateless: !self.has_pass, may_be_jdbc, ignores_rollbacks }
     }
 
     /// The type in which the client is asked to bind a parameter of type `own`.
@@ -98,6 +102,12 @@ impl Client {
 impl Restrictions {
     /// Comes before the first statement of a text runs.
     pub fn check_writes(self, session: &Turn, text: &[Statement]) -> Result<()> {
+        if self.ignores_rollbacks && text.iter().any(Statement::is_transactional_write) {
+            let message = "this ADBC connection was opened while the server was unavailable, and may not write";
+            return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, message)
+                .with_detail("Its driver has not learned of transactions, and would ignore commit() and rollback().")
+                .with_hint("Connect again."));
+        }
         // The JDBC driver never calls `BeginTransaction`, so a client that has is another.
         if !self.may_be_jdbc
             || session.allows_jdbc_writes()

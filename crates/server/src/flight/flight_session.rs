@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use pivotwell_protocol::{Bookmark, Error, Identity, QueryId, Result};
@@ -34,6 +35,8 @@ pub struct FlightSession {
     /// What other calls ask of the session while a statement holds it.
     latest: Mutex<(Interrupt, LatestQuery)>,
     pub transaction_ids: Mutex<Ids>,
+    /// See [`Carried::is_uninformed`].
+    pub is_uninformed: AtomicBool,
     /// As the last call left them.
     left: Mutex<(Carried, Tables, ArrowNumeric)>,
     pub record: Record,
@@ -101,6 +104,7 @@ impl FlightSession {
         let headers = Mutex::new(carried.headers.clone());
         let mut session = Session::new(engine.clone(), identity.clone(), at_startup)?;
         session.sends_arrow = true;
+        let is_uninformed = carried.is_uninformed.into();
         carried.restore(&mut session)?;
         let left =
             Mutex::new((Carried::of(&session), session.tables().clone(), session.arrow_numeric()));
@@ -115,6 +119,7 @@ impl FlightSession {
             session,
             latest: Mutex::default(),
             transaction_ids: Ids::new().into(),
+            is_uninformed,
             left,
             record,
             headers,
@@ -155,7 +160,8 @@ impl FlightSession {
 
     fn state(&self) -> Carried {
         let headers = self.headers.lock().clone();
-        Carried { headers, ..self.left.lock().0.clone() }
+        let is_uninformed = self.is_uninformed.load(Relaxed);
+        Carried { headers, is_uninformed, ..self.left.lock().0.clone() }
     }
 
     /// With the changes of its open transaction.

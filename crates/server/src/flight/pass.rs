@@ -29,6 +29,7 @@ const TOO_LONG: &str = "lost settings";
 /// Begins the name of a header.
 const HEADER: &str = "header ";
 const FIRST_VALUES: &str = "first values";
+const UNINFORMED: &str = "not told of transactions";
 const VERSION: &str = "pass version";
 
 /// Where a pass stands among the records of its login.
@@ -57,6 +58,8 @@ pub struct Carried {
     /// The last value that each variable had in a header. Another value replaces the setting.
     pub headers: BTreeMap<String, String>,
     pub has_lost_settings: bool,
+    /// The client has never been told that the server has transactions.
+    pub is_uninformed: bool,
     /// The open block, with the id by which the client knows it.
     pub transaction: Option<(u64, Remains)>,
     pub version: Version,
@@ -129,6 +132,7 @@ impl Carried {
             let whole = Some(text(remains)).filter(|it| it.len() <= MAX_SETTINGS_BYTES);
             pairs.push((TRANSACTION.into(), whole.unwrap_or_else(|| text(&remains.lost()))));
         }
+        pairs.extend(self.is_uninformed.then(|| (UNINFORMED.into(), String::new())));
         pairs.push((VERSION.into(), serde_json::to_string(&self.version).unwrap_or_default()));
         URL_SAFE_NO_PAD.encode(serde_json::to_vec(&pairs).unwrap_or_default())
     }
@@ -140,6 +144,7 @@ impl Carried {
         for (name, value) in pairs {
             match &*name {
                 TOO_LONG => carried.has_lost_settings = true,
+                UNINFORMED => carried.is_uninformed = true,
                 TRANSACTION => carried.transaction = Some(serde_json::from_str(&value).ok()?),
                 FIRST_VALUES => carried.first_values = Some(serde_json::from_str(&value).ok()?),
                 VERSION => carried.version = serde_json::from_str(&value).ok()?,

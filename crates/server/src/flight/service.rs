@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow_flight::flight_service_server::FlightService;
-use arrow_flight::sql::{Any, Command, DoPutPreparedStatementResult, DoPutUpdateResult};
+use arrow_flight::sql::{Any, Command, DoPutPreparedStatementResult, DoPutUpdateResult, SqlInfo};
 use arrow_flight::{
     Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightEndpoint, FlightInfo,
     HandshakeRequest, HandshakeResponse, PollInfo, PutResult, SchemaResult, Ticket,
@@ -111,7 +111,9 @@ impl Service {
     /// See [`Client::restrictions`].
     pub(super) fn call(&self, scope: Scope, is_unlike_jdbc: bool) -> Call {
         Call {
-            restrictions: self.client.restrictions(is_unlike_jdbc),
+            restrictions: self
+                .client
+                .restrictions(is_unlike_jdbc, self.flight_session.is_uninformed.load(Relaxed)),
             scope,
             notes: self.notes.clone(),
         }
@@ -258,7 +260,14 @@ impl Service {
         match command(ticket.clone())? {
             Command::TicketStatementQuery(_) => self.read(&ticket, None).await,
             command => {
+                // ADBC asks for this alone, and only as it connects.
+                let informs = matches!(&command, Command::CommandGetSqlInfo(it)
+                    if it.info == [SqlInfo::FlightSqlServerTransaction as u32]);
                 let batch = self.browse(command).await?;
+                if informs {
+                    self.flight_session.is_uninformed.store(false, Relaxed);
+                    self.notes.informs.store(true, Relaxed);
+                }
                 Ok(all([schema_message(batch.schema_ref()), message(&batch)?]))
             }
         }

@@ -4,6 +4,7 @@
 //! which its call runs, so calls that share a connection cannot slip into each other's transactions.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use pivotwell_coordinator::session::{Session, lost_transaction};
@@ -63,6 +64,7 @@ impl Ids {
 
 /// Needs no catalog. ADBC calls it as a part of `commit()`, whose success must not be followed by an error.
 pub async fn begin(flight_session: &Arc<FlightSession>, is_adbc: bool) -> Result<Bytes> {
+    flight_session.is_uninformed.store(false, Relaxed);
     let mut session = flight_session.turn().await;
     // ADBC has one at a time, so it does not know of this one.
     let is_forgotten =

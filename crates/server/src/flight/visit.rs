@@ -120,7 +120,7 @@ impl Visit {
             flight_session.fail().await;
         }
         flight_session.failing(allowance.answered()).await?;
-        if is_get && client.has_pass {
+        if is_get && client.has_pass && !notes.informs.load(Relaxed) {
             return Ok(response);
         }
         let carried = flight_session.carried(is_put || notes.must_record.load(Relaxed)).await;

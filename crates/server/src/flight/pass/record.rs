@@ -71,7 +71,9 @@ impl Record {
             is_shared: self.is_shown_elsewhere(self.parent),
             headers,
         };
+        let is_uninformed = pass.as_ref().is_none_or(|it| it.is_uninformed);
         let carried = pass.map(|it| register.resolve(&it, &found, &newcomer)).unwrap_or_default();
+        let carried = Carried { is_uninformed, ..carried };
         (state.began_after, state.records) = (register.records, register.records);
         state.known = Some(carried.clone());
         Ok(carried)
