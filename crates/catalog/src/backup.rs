@@ -3,6 +3,8 @@
 //! Both copy every table from one snapshot, so coordinators may run during a backup, and a backup
 //! of either kind of database can be restored into either.
 
+mod draft;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
@@ -18,7 +20,7 @@ use crate::database::{address, log, postgres, sqlite};
 use crate::history::forget_running_queries;
 use crate::home::uproot;
 use crate::late_commits::{is_confirmed, request};
-use crate::manifests::{REVISION, begin_backup, end_backup};
+use crate::manifests::{REVISION, begin_backup, check_kept, end_backup, last_backup};
 use crate::ownership::LEASE;
 use crate::replica_records::{BACKUPS_LACK_KEY, make_key};
 use crate::{Catalog, Database, Durability, Row, Transaction, Value, migrations, values};
@@ -60,16 +62,19 @@ pub fn back_up(location: &str, to: &Path) -> Result<bool> {
     // Before the copy, so that the backup has this commit too, and is current.
     let is_replicated = await_replicas(&catalog, began);
     let revision = write_backup(&catalog, to, began);
+    let synced = File::open(to.parent().unwrap_or(to)).and_then(|folder| folder.sync_all());
     catalog.write(Durability::Now, |db| {
+        revision.iter().try_for_each(|&revision| check_kept(db, began, revision))?;
         // Files may go on the strength of this.
         end_backup(db, began, revision.clone().ok())?.then(|| request(db)).transpose()
     })?;
+    revision?;
+    synced.map_err(|cause| {
+        unusable(to, &cause).with_detail("The new backup is in place, but may not outlast a crash.")
+    })?;
     let sql = "DELETE FROM counters WHERE name = $1";
-    revision
-        .and_then(|_| {
-            catalog.write(Durability::Now, |db| db.execute(sql, &values![BACKUPS_LACK_KEY]))
-        })
-        .map(|_| is_replicated)
+    catalog.write(Durability::Now, |db| db.execute(sql, &values![BACKUPS_LACK_KEY]))?;
+    Ok(is_replicated)
 }
 
 /// Where `path` leads, if a plain file is there, or nothing. Nothing else can be replaced by renaming.
@@ -79,7 +84,7 @@ fn plain_file(path: &Path) -> io::Result<PathBuf> {
         (Ok(_), _) => Err(io::Error::other("it is not a plain file")),
         (Err(cause), _) if cause.kind() != io::ErrorKind::NotFound => Err(cause),
         (_, Ok(target)) => plain_file(&path.with_file_name("").join(target)),
-        _ => Ok(path.to_owned()),
+        _ => std::path::absolute(path),
     }
 }
 
@@ -262,12 +267,10 @@ fn is_undamaged(path: &Path, file: &File) -> io::Result<bool> {
     Ok(seal == seal_of(file, pages_end)?)
 }
 
-/// Returns the revision that it has.
+/// Returns the revision that it has. It has replaced `to` if and only if it succeeds.
 fn write_backup(catalog: &Database, to: &Path, began: u64) -> Result<u64> {
     let failed = |cause| unusable(to, &cause);
-    let to = std::path::absolute(to).map_err(failed)?;
-    let folder = to.parent().unwrap_or(&to);
-    let scratch = tempfile::tempdir_in(folder).map_err(failed)?;
+    let scratch = draft::begin(to, began).map_err(failed)?;
     let draft = scratch.path().join("backup.db");
     let backup = Database::open(&draft.to_string_lossy())?;
     let revision = catalog.read(|source| {
@@ -287,14 +290,10 @@ fn write_backup(catalog: &Database, to: &Path, began: u64) -> Result<u64> {
         let end = file.metadata()?.len();
         file.write_all_at(&seal_of(&file, end)?, end).and_then(|()| file.sync_all())
     };
-    File::options()
-        .read(true)
-        .write(true)
-        .open(&draft)
-        .and_then(seal)
-        .and_then(|()| fs::rename(&draft, &to))
-        .and_then(|()| File::open(folder)?.sync_all())
-        .map_err(failed)?;
+    File::options().read(true).write(true).open(&draft).and_then(seal).map_err(failed)?;
+    let last = catalog.read(|db| check_kept(db, began, revision).and_then(|()| last_backup(db)))?;
+    // With this one, two backups will have overtaken those.
+    draft::remove_before(to, last).and_then(|()| fs::rename(&draft, to)).map_err(failed)?;
     Ok(revision)
 }
 

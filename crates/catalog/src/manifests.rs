@@ -30,7 +30,9 @@ pub use self::disks::{Checked, disks_changed};
 pub use self::epochs::SignOfLife;
 pub(crate) use self::epochs::{CommitIds, add_epochs, read_epochs};
 pub use self::kept::is_uncommitted;
-pub(crate) use self::kept::{begin_backup, close_open_backups, end_backup};
+pub(crate) use self::kept::{
+    begin_backup, check_kept, close_open_backups, end_backup, last_backup,
+};
 use crate::{Catalog, Row, Transaction, values};
 
 pub(crate) const REVISION: &str = "storage";

@@ -4,7 +4,7 @@
 //! They stay in a manifest until nothing needs them, so they are repaired, moved and counted like
 //! any other. A write's are in a manifest of its own, which has a negative id and was born dropped.
 
-use pivotwell_protocol::{Result, TableTarget, WriteId, WrittenFile};
+use pivotwell_protocol::{Error, Result, SqlState, TableTarget, WriteId, WrittenFile};
 
 use super::changes::add;
 use super::{Entry, Layout, Manifest, Manifests, REVISION, encode};
@@ -94,6 +94,23 @@ pub(super) fn release(db: &Transaction, writes: impl IntoIterator<Item = WriteId
 pub(crate) fn begin_backup(db: &Transaction) -> Result<u64> {
     let began = late_commits::request(db)?;
     db.execute("INSERT INTO backups VALUES ($1, NULL)", &values![began]).map(|_| began)
+}
+
+/// Fails unless the files that the backup names, which are those of `revision`, are still kept for it.
+pub(crate) fn check_kept(db: &Transaction, began: u64, revision: u64) -> Result<()> {
+    let sql = "SELECT earliest FROM backups WHERE earliest = $1 AND coalesce(latest, $2) >= $2";
+    db.value::<u64>(sql, &values![began, revision])?.map(drop).ok_or_else(|| {
+        let message = "the backup is of no use, since its files are no longer kept";
+        Error::new(SqlState::SERIALIZATION_FAILURE, message)
+            .with_detail("Two later backups or a recovery have overtaken it.")
+            .with_hint("Make it again.")
+    })
+}
+
+/// The revision of the latest that has ended, or 0.
+pub(crate) fn last_backup(db: &Transaction) -> Result<u64> {
+    let sql = "SELECT earliest FROM backups WHERE latest = earliest ORDER BY earliest DESC LIMIT 1";
+    Ok(db.value(sql, &[])?.unwrap_or(0))
 }
 
 /// `revision` is the one that the backup has, unless it failed. Says whether an older backup has
