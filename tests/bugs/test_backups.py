@@ -102,3 +102,9 @@ def test_ops21_a_backup_that_is_in_place_keeps_its_files_though_it_fails(tmp_pat
         assert (backup.wait(), (tmp_path / "a.db").exists()) == (1, True)
     with contextlib.closing(sqlite3.connect(catalog)) as database:
         assert database.execute("SELECT count(latest) FROM backups").fetchall() == [(1,)]
+
+
+def test_ops20_a_restore_that_falls_silent_does_not_lock_the_catalog_for_good(tmp_path, postgres):
+    restore = ["restore", "--catalog", postgres.url, "--from", tmp_path / "latest.db"]
+    with paused_at("first_accounts", postgres, restore):
+        wait_until(lambda: pivotwell(*restore), "a second restore")

@@ -307,9 +307,11 @@ impl Connection for Session {
 
     fn take_time(&mut self) -> Result<()> {
         self.time_to_answer = Duration::from_secs(3600);
-        self.script(
-            "SET LOCAL idle_in_transaction_session_timeout = 0; SET LOCAL statement_timeout = 0",
-        )
+        // A write holds up all others, so the server must still end it if this process falls silent.
+        if self.access != Access::Read {
+            self.script("SET LOCAL idle_in_transaction_session_timeout = '20s'")?;
+        }
+        self.script("SET LOCAL statement_timeout = 0")
     }
 }
 
