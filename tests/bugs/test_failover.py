@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import os
+import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -366,3 +367,42 @@ def test_sto6_a_statement_waits_for_a_standby_to_be_promoted(tmp_path):
         postgres.administer("SELECT pg_promote()")
         assert (insert.exception(), query.result()) == (None, [(1,)])
         assert run(cluster, "SELECT sum(n) FROM t") == [(6,)]
+
+
+class ForgetfulProxy(Proxy):
+    """After `forget`, the connections that were open carry nothing, and new ones work."""
+
+    forgotten = ()
+
+    def forget(self):
+        self.forgotten = [end for pair in self._pairs for end in pair]
+
+    def _pass_on(self, source, target):
+        with contextlib.suppress(OSError):
+            while (data := source.recv(65536)) and source not in self.forgotten:
+                target.sendall(data)
+
+
+@pytest.mark.parametrize("idle_seconds", [0, 3])
+def test_p57_a_query_outlives_dead_connections_to_the_catalog(tmp_path, idle_seconds):
+    """A busy coordinator meets a dead connection in a renewal, and an idle one in a read."""
+    wide = "SELECT n, repeat('x', 500) FROM generate_series(1, 300000) g(n)"
+    failed = "SELECT 1 FROM system.queries WHERE state = 'failed'"
+    with contextlib.closing(Postgres()) as postgres:
+        url = urlsplit(postgres.url)
+        address = f"{url.hostname}:{url.port}"
+        options = {"workers": 2, "slots": 1, "coordinators": 2, "catalog": "sqlite"}
+        with Cluster(tmp_path, flags=["--catalog", postgres.url], **options) as cluster:
+            cut_off, proxy = cluster.coordinator, ForgetfulProxy(address)
+            cut_off.command = [it.replace(address, proxy.address) for it in cut_off.command]
+            cluster.restart(cut_off)
+            wait_until(lambda: cluster.active_workers(cut_off) == 2, "its workers")
+            cluster.addresses = cluster.coordinators[1].doors
+            with contextlib.closing(cluster.connect(cut_off)) as connection:
+                connection.execute(f"BEGIN; DECLARE c CURSOR FOR {wide}; FETCH 1 FROM c")
+                time.sleep(idle_seconds)
+                proxy.forget()
+                assert proxy.forgotten
+                with contextlib.suppress(TimeoutError):
+                    wait_until(lambda: run(cluster, failed), "it to be given up", 20)
+                assert connection.execute("MOVE ALL IN c").statusmessage == "MOVE 299999"

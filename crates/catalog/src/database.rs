@@ -24,7 +24,7 @@ mod sqlite_writer;
 mod tls;
 mod value;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -48,6 +48,16 @@ const TIME_TO_CLOSE: Duration = Duration::from_millis(500);
 
 /// The counter of writes that are made only to be waited for.
 pub(crate) const SYNCS: &str = "syncs";
+
+thread_local! {
+    static IS_IN_A_HURRY: Cell<bool> = const { Cell::new(false) };
+}
+
+/// For the thread that renews a lease. From now on it soon gives up a connection that is silent, and
+/// tries a new one. The usual wait for an answer would outlast the lease.
+pub fn hurry_this_thread() {
+    IS_IN_A_HURRY.set(true);
+}
 
 /// When a write reaches the disk. Either way it survives this process once it returns.
 #[derive(Clone, Copy, PartialEq)]
@@ -140,6 +150,9 @@ trait Connection: Send {
     fn run(&self) -> Option<u64> {
         None
     }
+
+    /// Shortens the wait for each answer in this transaction.
+    fn hurry(&mut self) {}
 
     /// Lifts the bounds on this transaction's time.
     fn take_time(&mut self) -> Result<()> {
@@ -398,6 +411,9 @@ impl Database {
         loop {
             self.check_memory()?;
             let transaction = Transaction::new(self.begin(loan.connection.take(), access)?);
+            if !again && access != Access::Serial && IS_IN_A_HURRY.get() {
+                transaction.connection.borrow_mut().hurry();
+            }
             let outcome = (self.check_commit_log(&transaction, access))
                 .and_then(|()| body(&transaction))
                 .and_then(|value| Ok((value, self.log_commit(&transaction)?)));

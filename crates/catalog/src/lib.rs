@@ -48,7 +48,7 @@ pub use backup::{back_up, restore};
 pub use contents::{Contents, Written, conflict, is_conflict, keys_conflict};
 pub use counts::{Count, Health};
 pub use database::address::has_password;
-pub use database::{PATIENCE, Period, missing_commit, unproven};
+pub use database::{PATIENCE, Period, hurry_this_thread, missing_commit, unproven};
 pub use database::{SQLITE_WRITER_COMMAND, patiently, serve_as_sqlite_writer};
 pub use history::{
     AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedProfile, Shown,

@@ -204,6 +204,7 @@ pub fn start(engine: Arc<Engine>, id: u64) -> Result<()> {
     rounds.make()?;
     let peers = rounds.engine.peers.clone();
     let run = move || {
+        pivotwell_catalog::hurry_this_thread();
         let mut failing = false;
         loop {
             std::thread::sleep(ROUND);

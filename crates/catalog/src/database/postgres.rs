@@ -24,6 +24,8 @@ use super::{
 };
 
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
+/// For what must be tried again on a new connection before a coordinator's lease runs out.
+const TIME_TO_ANSWER_IN_A_HURRY: Duration = Duration::from_secs(3);
 /// A connection that has answered within this time is not tried before it is used.
 const FRESH: Duration = Duration::from_millis(500);
 /// How many statements are sent ahead of their answers.
@@ -243,9 +245,14 @@ impl Connection for Session {
                  SELECT pg_advisory_xact_lock(hashtext('pivotwell'), hashtext(current_schema()))"
             }
         };
-        match access != Access::Serial && fresh {
-            true => self.send_ahead(sql),
-            false => self.script(sql),
+        match access {
+            Access::Serial => self.script(sql),
+            _ if fresh => self.send_ahead(sql),
+            // It waits for no lock, so silence means that the connection has died while it was idle.
+            _ => {
+                self.hurry();
+                self.script(sql).map(|()| self.time_to_answer = TIME_TO_ANSWER)
+            }
         }
     }
 
@@ -303,6 +310,10 @@ impl Connection for Session {
                 self.script("COMMIT").map_err(super::unresolved)
             }
         }
+    }
+
+    fn hurry(&mut self) {
+        self.time_to_answer = TIME_TO_ANSWER_IN_A_HURRY;
     }
 
     fn take_time(&mut self) -> Result<()> {
