@@ -8,6 +8,7 @@
 
 **Fix.** Columns are decoded again before they are saved, and refused with 54000. A table or a view whose columns, format, layout or reads cannot be decoded is XX001
 by itself, and can be dropped or replaced. A table whose statistics cannot be decoded does without them.
+The workers decode only 32 levels, so a column of 33 to 60 left its own table failing with XX000 for good. An external table refuses those too.
 
 **Cost.** A commit decodes the columns of each table that it changes.
 

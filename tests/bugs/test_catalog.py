@@ -473,7 +473,7 @@ def nested(depth: int) -> pyarrow.Table:
     return pyarrow.table({"id": [2], "thread": [value]})
 
 
-@pytest.mark.parametrize("depth", [61, 70])
+@pytest.mark.parametrize("depth", [33, 70])
 def test_sto1_columns_that_could_not_be_read_back_are_not_committed(cluster, tmp_path, depth):
     (folder := tmp_path / "events").mkdir()
     create = f"CREATE EXTERNAL TABLE {{}} STORED AS PARQUET LOCATION '{folder}'"
@@ -486,6 +486,7 @@ def test_sto1_columns_that_could_not_be_read_back_are_not_committed(cluster, tmp
     assert run(cluster, "SELECT sum(id) FROM ids") == [(3,)]
     (folder / "b.parquet").unlink()
     assert run(cluster, "SELECT * FROM events, t") == [(1, 1)]
+    assert state_of(cluster, f"CREATE VIEW v AS SELECT {'ARRAY[' * 61}1{']' * 61}") == "54000"
 
 
 def test_sto1_a_row_that_cannot_be_read_fails_only_its_own_name(cluster):

@@ -45,8 +45,6 @@ pub(crate) fn encode_checked(name: &str, schema: &SchemaRef) -> Result<Vec<u8>> 
     let encoded = encode_schema(schema)?;
     decode_schema(&encoded).map(|_| encoded).map_err(|_| {
         let message = format!("the columns of \"{name}\" are nested too deeply, or are too many");
-        Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint(
-            "A type has at most 60 levels. An external table can declare just the other columns.",
-        )
+        Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
     })
 }

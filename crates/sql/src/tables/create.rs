@@ -73,6 +73,7 @@ impl Tables {
         };
         let first = define(&mut table, stated, &lister).await?;
         table.schema = with_rules(&table, &written.columns);
+        super::growth::check_depth(&table)?;
         let (or_replace, if_not_exists) = (command.or_replace, command.if_not_exists);
         Ok(Some(Surveyed { table, first, lister, or_replace, if_not_exists }))
     }
