@@ -7,6 +7,7 @@
 **Cause.** A name that was gone was left out before any edit was made. So the transaction's read of that table never became a precondition.
 
 **Fix.** Every name gets its preconditions. Only then does a drop that finds nothing become `Edit::Idle`. The second job gets 40001.
+A write now also notes the views that it reads, so the same holds for `DROP VIEW IF EXISTS`.
 
 **Cost.** None.
 

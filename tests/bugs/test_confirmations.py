@@ -46,14 +46,15 @@ def test_gap1_what_is_found_to_exist_is_confirmed_by_the_replicas(tmp_path):
         assert run(cluster, "SELECT n FROM t") == [(7,)]
 
 
-def test_sto3_two_jobs_that_move_a_table_move_its_rows_once(tmp_path):
+@pytest.mark.parametrize("kind", ["TABLE", "VIEW"])
+def test_sto3_two_jobs_that_move_a_relation_move_its_rows_once(tmp_path, kind):
     with started(tmp_path) as cluster, cluster.connect() as one, cluster.connect() as two:
-        one.execute("CREATE TABLE staging AS SELECT 1 AS n; CREATE TABLE archive (n INT)")
+        one.execute(f"CREATE {kind} staging AS SELECT 1 AS n; CREATE TABLE archive (n INT)")
         for job in one, two:
             job.execute("BEGIN; INSERT INTO archive SELECT n FROM staging")
-        one.execute("DROP TABLE IF EXISTS staging; COMMIT")
+        one.execute(f"DROP {kind} IF EXISTS staging; COMMIT")
         with pytest.raises(psycopg.errors.SerializationFailure):
-            two.execute("DROP TABLE IF EXISTS staging")
+            two.execute(f"DROP {kind} IF EXISTS staging")
         two.execute("COMMIT")
         assert run(cluster, "SELECT n FROM archive") == [(1,)]
 

@@ -99,6 +99,8 @@ pub(crate) enum Edit {
         table: Arc<Table>,
         revision: u64,
     },
+    /// The same, of the view of this name.
+    ReadView(String),
     /// What later edits rest on. With a `revision`, the table must also have gained no rows since.
     Expect {
         name: String,
@@ -147,6 +149,7 @@ impl Edit {
         matches!(
             self,
             Self::Read { .. }
+                | Self::ReadView(_)
                 | Self::Expect { .. }
                 | Self::MostCopies { .. }
                 | Self::Require(_)
@@ -273,6 +276,7 @@ impl Contents {
             | Edit::Expect { .. }
             | Edit::MostCopies { .. }
             | Edit::Read { .. }
+            | Edit::ReadView(_)
             | Edit::KeysChecked { .. } => {}
         }
         Ok(())

@@ -108,6 +108,10 @@ impl Uncommitted {
             return reads.last().or(seen).map(expect).into_iter().collect();
         }
         let names = match edit {
+            Edit::DropView { name, .. } if now.is_idle(edit) && self.has_read_view(name) => {
+                let name = name.clone();
+                return vec![Edit::Require(Box::new(move |_| Err(conflict(&name))))];
+            }
             _ if !rests_on_now => &[][..],
             Edit::DropView { name, .. } => std::slice::from_ref(name),
             Edit::Users(change) => change.granted_relations(),
@@ -119,6 +123,13 @@ impl Uncommitted {
             revision: None,
         };
         names.iter().map(expect).collect()
+    }
+
+    /// Whether one of its writes has read that view, and it has not itself dropped it since.
+    fn has_read_view(&self, view: &str) -> bool {
+        let is_drop = |it: &&Edit| matches!(it, Edit::DropView { name, .. } if name == view);
+        let mut since = self.edits.iter().rev().take_while(|it| !is_drop(it));
+        since.any(|it| matches!(it, Edit::ReadView(name) if name == view))
     }
 
     /// Fails if a table has gained rows that the edits rest on its not having.

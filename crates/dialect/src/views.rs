@@ -98,6 +98,10 @@ impl UsedViews {
         Ok(Self(finder.uses))
     }
 
+    pub fn names(&self) -> Vec<String> {
+        self.0.iter().map(|it| it.name.clone()).collect()
+    }
+
     /// Their queries, each with whether it is hidden from the reader.
     pub fn queries(&mut self) -> impl Iterator<Item = (&mut Box<Query>, bool)> {
         self.0.iter_mut().map(|it| (&mut it.query, it.is_hidden))

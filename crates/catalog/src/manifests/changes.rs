@@ -46,16 +46,17 @@ impl Change {
 
 impl Catalog {
     /// Makes all of `files` part of the table, once the transaction commits. `grown` gives its
-    /// statistics with them. The write has `read` these tables, as of `revision` or later.
+    /// statistics with them. The write has `read` these tables and `views`, as of `revision` or later.
     pub fn write(
         &self,
         change: Change,
         mut files: Vec<Arc<WrittenFile>>,
         grown: impl Fn(&Statistics) -> Statistics + Send + Sync + 'static,
-        (read, revision): (Vec<Arc<Table>>, u64),
+        (read, views, revision): (Vec<Arc<Table>>, Vec<String>, u64),
     ) -> Result<()> {
         let mut edits =
             Vec::from_iter(read.into_iter().map(|table| Edit::Read { table, revision }));
+        edits.extend(views.into_iter().map(Edit::ReadView));
         let table = match change {
             Change::Create { definition, layout, replace, keeps_copies } => {
                 let (name, copies) = (definition.name.clone(), layout.copies);

@@ -105,6 +105,7 @@ impl Engine {
                 rows: Some(rows),
                 if_not_exists: false,
                 read: Vec::new(),
+                views: Vec::new(),
             }))
         });
         let (engine, settings) = (self.clone(), Default::default());

@@ -42,6 +42,8 @@ pub struct Request {
     pub viewer: Viewer,
     /// What was pinned last: a query, and those of its views.
     pub pinned: Vec<Parsed>,
+    /// The names of those views.
+    views: Vec<String>,
     /// The types of the columns that its rows are stored in, if it is an `INSERT`.
     stored_in: Vec<parameters::StoredColumn>,
     /// What to tell the client of each parameter, if any had no type.
@@ -80,9 +82,9 @@ impl Request {
         parameters: Vec<Parameter>,
         viewer: Viewer,
     ) -> Self {
-        let (pinned, stored_in, inferred) = Default::default();
+        let (pinned, views, stored_in, inferred) = Default::default();
         let purpose = Purpose::Running;
-        Self { host, statement, parameters, viewer, pinned, stored_in, inferred, purpose }
+        Self { host, statement, parameters, viewer, pinned, views, stored_in, inferred, purpose }
     }
 
     /// The types of its parameters, whose values are NULL, and of its columns.
@@ -292,6 +294,7 @@ impl Request {
             if is_hidden { &mut hidden } else { &mut open }.push(as_statement(view.clone()));
         }
         let (tables, shown) = (&self.host.tables, open.len());
+        self.views = views.names();
         self.pinned = open.into_iter().chain(hidden).collect();
         // An error is shown only if the tables that are not hidden have it by themselves.
         tables.state_for(&self.pinned).map_err(|error| match self.pinned.split_at(shown) {

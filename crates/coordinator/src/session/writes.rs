@@ -34,6 +34,8 @@ pub struct Writing {
     pub if_not_exists: bool,
     /// The tables that its query may read.
     pub read: Vec<Arc<Table>>,
+    /// The views that it reads.
+    pub views: Vec<String>,
 }
 
 impl Writing {
@@ -197,7 +199,7 @@ impl Writer {
         totals: &mut Totals,
         repeatable: &mut Option<Lowered>,
     ) -> Result<(Rows, Option<Arc<Write>>)> {
-        let Writing { change, layout, rows, if_not_exists, read } = writing;
+        let Writing { change, layout, rows, if_not_exists, read, views } = writing;
         let table = change.definition();
         let beginning = self.engine.storage.begin_write(&table.name, layout.copies);
         let write = self.interrupt.guard(beginning).await?;
@@ -215,7 +217,7 @@ impl Writer {
         let (catalog, schema, added) =
             (self.tables.catalog().clone(), table.schema.clone(), files.clone());
         let grown = move |before: &_| grown(before, &schema, &added);
-        let staging = async move { catalog.write(change, files, grown, (read, revision)) };
+        let staging = async move { catalog.write(change, files, grown, (read, views, revision)) };
         match self.engine.threads.finish(staging).await {
             Err(error) if if_not_exists && error.state == SqlState::DUPLICATE_TABLE => {
                 Ok((Rows(0), None))
