@@ -8,6 +8,7 @@ import pytest
 from harness import flight, paths
 from harness.cluster import Cluster
 from tests.bugs.test_sql import agree, ours, referee, servers
+from tests.test_postgres import Wire
 
 __all__ = ["agree", "ours", "referee", "servers"]
 
@@ -87,3 +88,12 @@ def test_q117_a_copy_through_an_array_keeps_its_scale(agree, item):
 def test_q134_a_grouping_key_keeps_its_zeros(referee, ours, rest):
     sql = f"SELECT coalesce(n, 7), count(*) FROM t GROUP BY {rest} ORDER BY 1 LIMIT 9"
     assert repr(ours.execute(sql).fetchall()) == repr(referee.execute(sql).fetchall())
+
+
+def test_gap6_a_fetch_that_is_only_described_skips_no_rows(ours):
+    ours.execute("BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 4)")
+    wire = Wire(ours)
+    wire.bind("FETCH 2 c")
+    wire.send(b"D", b"P\0")
+    assert wire.sync() == "12TZ"
+    assert ours.execute("FETCH 1 c").fetchall() == [(1,)]

@@ -189,3 +189,31 @@ def test_led10_the_cast_of_an_escape_is_carried_out(agree, test):
         "' ' || ''",
     ]
     agree("SELECT " + ", ".join(f"'a b' {test} 'a %' ESCAPE {it}" for it in escapes))
+
+
+NOTES = """CREATE TABLE IF NOT EXISTS notes AS
+    SELECT * FROM (VALUES (1, '2'), (2, 'n/a'), (3, '7')) v (id, ref);"""
+IS_NUMBER = "n.ref ~ '^[0-9]+$'"
+
+
+@pytest.mark.parametrize(
+    "test", [f"{IS_NUMBER} AND u.id = n.ref::int", "n.id <> 2 AND u.id = 2 / (n.id - 2)"]
+)
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "({}) FROM notes n",
+        "ARRAY({}) FROM notes n",
+        "20 IN ({}) FROM notes n",
+        "b FROM notes n LEFT JOIN LATERAL ({} LIMIT 1) z ON true",
+    ],
+)
+def test_sql11_a_guard_holds_for_the_key_of_a_subquery(agree, test, rest):
+    agree(f"{NOTES} SELECT n.id, {rest.format(f'SELECT b FROM u WHERE {test}')} ORDER BY 1")
+
+
+@pytest.mark.parametrize("test", ["a IN ({})", "EXISTS ({} AND u.a = t.a)", "a = ({})"])
+def test_sql12_a_case_guards_a_subquery_inside_a_subquery(agree, test):
+    inner = test.format("SELECT a FROM u WHERE u.id = n.ref::int")
+    agree(f"""{NOTES} SELECT CASE WHEN {IS_NUMBER} AND n.id > 0
+        THEN (SELECT count(*) FROM t WHERE {inner}) END FROM notes n ORDER BY id""")

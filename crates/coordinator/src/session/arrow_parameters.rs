@@ -37,6 +37,9 @@ fn declared(data_type: &DataType) -> Option<DataType> {
     match data_type {
         DataType::Null => None,
         DataType::Float16 => Some(DataType::Float32),
+        DataType::FixedSizeBinary(_) if *data_type != pivotwell_dialect::UUID => {
+            Some(DataType::Binary)
+        }
         DataType::Dictionary(_, values) => declared(values),
         DataType::List(element) | DataType::LargeList(element) => {
             let element = declared(element.data_type()).unwrap_or(DataType::Null);

@@ -6,6 +6,7 @@
 mod frames;
 mod inexact;
 mod inference;
+mod keys;
 mod modifiers;
 mod texts;
 
@@ -119,6 +120,9 @@ pub enum Purpose {
 
 pub fn bind(query: &mut ast::Query, parameters: &[Parameter], purpose: Purpose) -> Result<()> {
     frames::bind(query, parameters, purpose)?;
+    if purpose == Purpose::Running && parameters.len() > 1 {
+        keys::tell_apart(query, parameters);
+    }
     let visited = query.visit(&mut Binder { parameters, purpose, names: Vec::new() });
     visited.break_value().map_or(Ok(()), Err)
 }

@@ -6,12 +6,12 @@ use datafusion::sql::sqlparser::ast::{
 use pivotwell_calendar::{Field, Interval, read_interval};
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::exprs::{call, cast};
+use super::exprs::{call, cast, is_quoted};
 use super::macros::fill;
 use crate::functions::is_internal;
-use crate::functions::time::{PERIOD_END, round_micros};
+use crate::functions::time::{PERIOD_END, PERIOD_TYPE, round_micros};
 use crate::names::folded;
-use crate::parse::take;
+use crate::parse::{take, unbracketed};
 use crate::sql_type::BaseType;
 
 fn text(text: String) -> Expr {
@@ -131,11 +131,22 @@ pub fn function(name: &str, args: &mut [&mut Expr]) -> Option<Expr> {
 /// `(start, end) OVERLAPS (start, end)`. An end can be a length, or come before its start. A period
 /// that lacks one of the two still overlaps another that holds the one it has.
 pub fn overlaps(left: &[Expr], right: &[Expr]) -> Result<Expr> {
+    let is_open = |bound: &Expr| match unbracketed(bound) {
+        Expr::Value(it) if matches!(it.value, Value::Placeholder(_)) => true,
+        other => is_quoted(other),
+    };
+    let typed = left.iter().chain(right).filter(|it| !is_open(it)).cloned();
+    let like = call(PERIOD_TYPE.name(), typed.chain([Expr::value(Value::Null)]).collect());
+    let with_type = |bound: &Expr| match is_open(bound) {
+        true => fill("CASE WHEN true THEN $1 ELSE $2 END", &[bound.clone(), like.clone()]),
+        false => Ok(bound.clone()),
+    };
     let bounds = |period: &[Expr]| {
         if period.len() != 2 {
             return Err(Error::new(SqlState::SYNTAX_ERROR, "a period has a start and an end"));
         }
-        let ends = [period[0].clone(), call(PERIOD_END.name(), period.to_vec())];
+        let period = period.iter().map(with_type).collect::<Result<Vec<_>>>()?;
+        let ends = [period[0].clone(), call(PERIOD_END.name(), period)];
         let last = "CASE WHEN $1 IS NOT NULL AND $2 IS NOT NULL THEN greatest($1, $2) END";
         Ok([fill("least($1, $2)", &ends)?, fill(last, &ends)?])
     };

@@ -70,6 +70,7 @@ impl ParameterTypes {
                 self.unify([&*test.expr].into_iter().chain(&test.list), schema)
             }
             Expr::Like(test) | Expr::SimilarTo(test) => {
+                self.accept([&*test.expr, &*test.pattern], &DataType::Utf8);
                 self.note_text([&*test.expr, &*test.pattern], BaseType::Text)
             }
             Expr::Not(operand)
@@ -161,6 +162,17 @@ impl ParameterTypes {
                 self.demand(items.iter().take(count), of.data_type());
                 self.leave_open(&call.args)
             }
+            ("any_item", [list, value, _])
+                if let Some(DataType::List(of)) = self.known_type(list, schema)
+                    && !of.data_type().is_nested() =>
+            {
+                self.accept([value], of.data_type());
+                self.leave_open(&call.args)
+            }
+            ("json_member", [_, key]) => {
+                self.note_text([key], BaseType::Text);
+                self.accept([key], &DataType::Utf8)
+            }
             ("sha224" | "sha256" | "sha384" | "sha512", all) => self.demand(all, &DataType::Binary),
             ("json_path", [_, path]) => self.demand([path], &DataType::new_list(TEXT, true)),
             ("round" | "trunc", [value, _]) => self.demand([value], &plain_numeric()),
@@ -220,7 +232,6 @@ impl ParameterTypes {
         }
         if let Expr::SetComparison(test) = typed
             && let Some(column) = test.subquery.subquery.schema().fields().first()
-            && column.data_type().is_string()
         {
             self.look_up(&test.expr, column);
         }
@@ -296,7 +307,7 @@ impl ParameterTypes {
             self.note_arguments(&[left, right], schema);
         }
         let Some(other) = self.known_type(left, schema).or(self.known_type(right, schema)) else {
-            if is_comparison(op) {
+            if is_comparison(op) || op == StringConcat {
                 self.accept([left, right], &Utf8);
             }
             return;

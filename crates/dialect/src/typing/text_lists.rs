@@ -2,16 +2,18 @@
 //!
 //! Where their types differ, each comparison has its own rule for trailing spaces, as in PostgreSQL.
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr::{Case, InList};
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
 use itertools::Itertools;
 
-use super::expr::binary;
-use super::implicit::is_quoted;
+use super::expr::{binary, convert};
+use super::implicit::{Meeting, is_quoted};
 use super::text::{as_padded, trimmed, without_padding};
 use super::text_types::{base_of, converted, marked};
-use crate::functions::OF_ARRAY;
+use super::unify::meet;
+use crate::functions::{OF_ARRAY, is_number};
 use crate::sql_type::BaseType::{self, Byte, Char, Name, Text, Unknown, Varchar};
 use crate::sql_type::SqlType;
 
@@ -37,7 +39,7 @@ fn convert_items(test: &mut InList, schema: &DFSchema) -> Result<()> {
     let is_marker = |it: &mut Expr| matches!(it, Expr::ScalarFunction(it) if it.func == *OF_ARRAY);
     let is_array = test.list.pop_if(is_marker).is_some();
     if !have_own_rules(test.list.iter().chain([&*test.expr]), schema) {
-        return Ok(());
+        return if is_array { type_as_array(test, schema) } else { Ok(()) };
     }
     let value = base_of(&test.expr, schema);
     let items = test.list.iter_mut().filter(|it| is_array || !reads_column(it)).collect_vec();
@@ -63,6 +65,21 @@ fn convert_items(test: &mut InList, schema: &DFSchema) -> Result<()> {
         };
     }
     Ok(())
+}
+
+/// Items that are no texts meet each other before they meet the value, which does not make `real`s of them.
+fn type_as_array(test: &mut InList, schema: &DFSchema) -> Result<()> {
+    let types: Vec<_> = test.list.iter().map(|it| it.get_type(schema)).try_collect()?;
+    if types.iter().any(|it| is_number(it) && !it.is_floating())
+        && test.expr.get_type(schema)? == DataType::Float32
+    {
+        *test.expr =
+            convert(std::mem::take(&mut test.expr), &DataType::Float32, &DataType::Float64);
+    }
+    match types.iter().any(|it| is_number(it) || it.is_temporal()) && !types.iter().all_equal() {
+        true => meet(test.list.iter_mut().collect(), &types, Meeting::Choice("ARRAY")),
+        false => Ok(()),
+    }
 }
 
 /// The `items` of a written-out array. In an array of `text`, a `varchar` compares as a `text`.

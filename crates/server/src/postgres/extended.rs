@@ -184,6 +184,14 @@ impl Connection {
             return described;
         }
         let mut portal = self.take_portal(&name)?;
+        if let PortalState::Bound(fetch, _) = &portal.state
+            && fetch.has_rows()
+            && fetch.cursor().is_some()
+        {
+            let described = self.describe_fetch(fetch, &portal.format_codes).await;
+            self.put_portal(name, portal);
+            return described;
+        }
         // Planning it now, for good, saves planning it once to describe it and again to run it.
         if matches!(&portal.state, PortalState::Bound(statement, _) if statement.has_rows()) {
             self.open(&mut portal, false).await?;
@@ -200,6 +208,26 @@ impl Connection {
         described
     }
 
+    /// By the columns of its cursor, since to open its portal would move that.
+    async fn describe_fetch(&mut self, fetch: &Statement, format_codes: &[i16]) -> Result<()> {
+        self.lend_portal(fetch.cursor().map(String::from)).await?;
+        let columns = describe(&self.session, fetch, &mut [], &mut []).await;
+        self.session.lend(None);
+        self.describe_columns(columns?, format_codes)
+    }
+
+    fn describe_columns(
+        &mut self,
+        columns: Option<Arc<Schema>>,
+        format_codes: &[i16],
+    ) -> Result<()> {
+        match columns {
+            Some(columns) => self.describe_rows(&columns, format_codes)?,
+            None => self.outbox.push(NoData::new()),
+        }
+        Ok(())
+    }
+
     async fn describe_statement(&mut self, name: &str) -> Result<()> {
         let prepared = self.prepared.get_mut(name).ok_or_else(|| no_statement(name))?;
         let columns = match &prepared.statement {
@@ -214,11 +242,7 @@ impl Connection {
         }
         let oids = prepared.parameters.iter().map(Type::oid).collect();
         self.outbox.push(ParameterDescription::new(oids));
-        match columns {
-            Some(columns) => self.describe_rows(&columns, &[])?,
-            None => self.outbox.push(NoData::new()),
-        }
-        Ok(())
+        self.describe_columns(columns, &[])
     }
 
     fn describe_rows(&mut self, schema: &Schema, format_codes: &[i16]) -> Result<()> {

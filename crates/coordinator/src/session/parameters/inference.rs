@@ -33,7 +33,7 @@ use super::{
 pub type StoredColumn = (DataType, BaseType);
 
 /// One placeholder in the text.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Use {
     parameter: usize,
     /// What it is called in the query that is planned.
@@ -84,11 +84,7 @@ pub async fn infer<Typing: Future<Output = Result<ParameterTypes>>>(
     for round in 0..MOST_ROUNDS {
         let (query, mut uses) = with_open_uses(query.clone(), parameters, columns)?;
         let repeated = uses.0.iter().map(|it| it.parameter).duplicates().collect_vec();
-        let mut found = types_in(uses.spelled(query.clone())?).await;
-        if found.is_err() && !repeated.is_empty() {
-            uses.share_names();
-            found = types_in(uses.spelled(query.clone())?).await;
-        }
+        let (mut found, _) = uses.types_in(&query, &types_in).await?;
         are_texts_alike = found.as_ref().is_ok_and(|it| !it.texts_differ);
         if found.is_err() && !repeated.is_empty() {
             // A later use may make no sense without the type, as `$1 + interval '1 day'`.
@@ -303,7 +299,10 @@ fn settle(
     };
     let (stored, computed): (Vec<_>, Vec<_>) = uses.iter().partition(|it| it.stored_as.is_some());
     if parameter.data_type.is_none() {
-        parameter.data_type = computed.iter().find_map(|it| demanded(it));
+        // An earlier use decides even if a quoted constant would do there. A later type could cut the value.
+        let accepted = |it: &Use| of(it, found.accepted.get(&it.name)).filter(|_| !it.is_null_test);
+        let first = computed.iter().find_map(|it| demanded(it).or_else(|| accepted(it)));
+        parameter.data_type = first.filter(|_| computed.iter().any(|it| demanded(it).is_some()));
     }
     if let Some(known) = &parameter.data_type {
         return Ok(known.clone());
@@ -331,9 +330,27 @@ impl Uses {
         self.0.get_mut(number_of(expr)?)
     }
 
-    /// Gives all uses of a parameter one name, since `GROUP BY` must have the select list's very expression.
-    fn share_names(&mut self) {
-        self.0.iter_mut().for_each(|it| it.name = format!("${}", it.parameter + 1));
+    /// Types each use by itself. Failing that, all uses of a parameter share a name, since `GROUP BY` and
+    /// `grouping` must have the select list's very expression. Also says whether they do.
+    async fn types_in<Typing: Future<Output = Result<ParameterTypes>>>(
+        &mut self,
+        query: &ast::Query,
+        types_in: &impl Fn(Box<ast::Query>) -> Typing,
+    ) -> Result<(Result<ParameterTypes>, bool)> {
+        let is_complete =
+            |found: &Result<ParameterTypes>| found.as_ref().is_ok_and(|it| it.is_complete);
+        let apart = types_in(self.spelled(Box::new(query.clone()))?).await;
+        if is_complete(&apart) || self.0.iter().map(|it| it.parameter).all_unique() {
+            return Ok((apart, false));
+        }
+        let shared = |it: &Use| Use { name: format!("${}", it.parameter + 1), ..it.clone() };
+        let shared = Self(self.0.iter().map(shared).collect());
+        let together = types_in(shared.spelled(Box::new(query.clone()))?).await;
+        if apart.is_ok() && !is_complete(&together) {
+            return Ok((apart, false));
+        }
+        *self = shared;
+        Ok((together, true))
     }
 
     fn note_columns(&mut self, query: &ast::Query, columns: &[StoredColumn]) {

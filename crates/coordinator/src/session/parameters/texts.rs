@@ -104,6 +104,10 @@ pub fn operands_that_meet(expr: &mut Expr) -> Vec<&mut Expr> {
         Expr::Tuple(items) | Expr::Array(ast::Array { elem: items, .. }) => {
             items.iter_mut().collect()
         }
+        // A key must be marked as the item is that repeats it.
+        Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {
+            sets.iter_mut().flatten().collect()
+        }
         Expr::Case { operand, conditions, else_result, .. } => {
             let compares = operand.is_some();
             let whens = conditions.iter_mut().flat_map(|ast::CaseWhen { condition, result }| {

@@ -93,12 +93,7 @@ impl<F: Fn(Box<ast::Query>) -> T, T: Future<Output = Result<ParameterTypes>>> Te
         bind(&mut query, &trial, Purpose::Typing)?;
         let (mut query, mut uses) = with_open_uses(query, &trial, self.columns)?;
         keep_arrays(&mut query)?;
-        let mut found = (self.types_in)(uses.spelled(query.clone())?).await;
-        let shares_names = found.is_err();
-        if shares_names {
-            uses.share_names();
-            found = (self.types_in)(uses.spelled(query)?).await;
-        }
+        let (found, shares_names) = uses.types_in(&query, &self.types_in).await?;
         let has_char = match &found {
             Ok(found) => found.reads_char,
             Err(_) => self.reads_char_when_bound(parameters).await?,
