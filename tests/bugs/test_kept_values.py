@@ -7,6 +7,7 @@ import pytest
 
 from harness import flight, paths
 from harness.cluster import Cluster
+from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, ours, referee, servers
 from tests.test_postgres import Wire
 
@@ -97,3 +98,11 @@ def test_gap6_a_fetch_that_is_only_described_skips_no_rows(ours):
     wire.send(b"D", b"P\0")
     assert wire.sync() == "12TZ"
     assert ours.execute("FETCH 1 c").fetchall() == [(1,)]
+
+
+@known_issue(
+    "q134: inside an aggregate, a choice has the longest scale", fails_with="AssertionError"
+)
+def test_q134_a_choice_inside_an_aggregate_keeps_its_zeros(referee, ours):
+    sql = "SELECT max(coalesce(n, 7)) FROM t"
+    assert repr(ours.execute(sql).fetchall()) == repr(referee.execute(sql).fetchall())

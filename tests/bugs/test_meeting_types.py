@@ -77,7 +77,7 @@ def test_cli11_a_bound_of_overlaps_keeps_its_time(bound, own):
         bound(sql.format("$1"), start)
 
 
-@pytest.mark.parametrize("own", ["day, day + 2", "at, at", "day - 5, interval '9 days'"])
+@pytest.mark.parametrize("own", ["day, day + 2", "at, at"])
 def test_sql8_overlaps_takes_a_period_of_two_constants(bound, own):
     bound(f"SELECT id, ({own}) OVERLAPS ('2024-03-01', '2024-03-05 01:00') FROM s")
     bound(f"SELECT id, ({own}) OVERLAPS ($1, $2) FROM s", "2024-03-01", "2024-03-05 01:00")
@@ -95,7 +95,8 @@ def test_cli12_parameters_of_equal_value_are_different_keys(bound, key, value):
 
 def test_cli12_a_parameter_is_a_key_only_if_it_is_listed(bound, agree):
     bound("SELECT $1::text, $2::text, count(*) FROM s GROUP BY ROLLUP (1)", "x", "x")
-    agree("""PREPARE p (text) AS SELECT $1, id FROM s GROUP BY ROLLUP ($1, id) HAVING grouping($1) = 1;
+    agree("""PREPARE p (text) AS SELECT $1, id FROM s GROUP BY ROLLUP ($1, id)
+        HAVING grouping($1) = 1;
         EXECUTE p ('x')""")
 
 

@@ -177,6 +177,10 @@ impl VisitorMut for Binder<'_> {
 
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
         self.names.push(select.projection.iter().map(item_name).collect());
+        if let ast::GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+            let bound = texts::bind(keys.iter_mut().collect(), self.parameters);
+            bound.map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
+        }
         let items = texts::items_of(select);
         texts::bind(items, self.parameters).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }

@@ -344,7 +344,7 @@ impl Uses {
             return Ok((apart, false));
         }
         let shared = |it: &Use| Use { name: format!("${}", it.parameter + 1), ..it.clone() };
-        let shared = Self(self.0.iter().map(shared).collect());
+        let mut shared = Self(self.0.iter().map(shared).collect());
         let together = types_in(shared.spelled(Box::new(query.clone()))?).await;
         if apart.is_ok() && !is_complete(&together) {
             return Ok((apart, false));

@@ -13,13 +13,14 @@ use pivotwell_protocol::Result;
 
 use super::{Parameter, Value, cast, parameter};
 
-/// The functions whose arguments meet in one type.
-const CHOICES: [&str; 9] = [
+/// The functions whose arguments meet in one type, and `grouping`, whose arguments repeat keys.
+const CHOICES: [&str; 10] = [
     "array_agg",
     "array_append",
     "array_prepend",
     "coalesce",
     "greatest",
+    "grouping",
     "lag",
     "lead",
     "least",
