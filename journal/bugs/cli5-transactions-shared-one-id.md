@@ -17,6 +17,6 @@
 **Not chosen.** To refuse writes that name no transaction would leave reads that see uncommitted rows, and a `ROLLBACK` in SQL that empties another thread's transaction. Several open
 transactions on a connection would need limits of their own, and a pass that carries them all.
 
-**Tests.** `test_cli5_…` in `tests/bugs/test_outcomes.py`. One runs random transactions from four threads, on one connection or one pass, while connections are cut.
+**Tests.** `test_cli5_…` in `tests/bugs/test_outcomes.py`. One runs random transactions from four threads, on one connection or one pass, while connections are cut. Another, in `test_arrow_java.py`, has the Java client.
 
 **Cost.** A program that began a transaction and did not name it in its statements, or that kept a prepared statement for the next one, must change. ADBC's need not.

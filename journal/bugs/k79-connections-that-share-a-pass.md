@@ -14,6 +14,8 @@ Two connections are known to share a pass if both are open at one coordinator, o
 
 **Not chosen.** To clear a lost block once a new connection has been told of it. That connection may be another client's, and it may have left before the owner comes back, so that nothing shows the sharing.
 
+**Tried.** The first version recorded nothing if one call ended an inherited lost block and began one with changes, since a pass describes both alike. Half of that transaction could commit.
+
 **Tests.** `test_k79_…` in `tests/bugs/test_flight_reconnections.py`.
 
 **Cost.** A client that repeats its login's pass, and has once lost a transaction of SQL's `BEGIN`, gets 25P02 after every later reconnection until it logs in again. A connection that only its client

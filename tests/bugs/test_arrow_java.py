@@ -282,3 +282,23 @@ def test_k77_a_bound_instant_is_found_from_a_jvm_in_another_zone(jdbc):
         for (var rows = bound.executeQuery(); rows.next(); ) System.out.println(rows.getBoolean(1));
     """
     assert jdbc(body, OPT_IN, "Europe/Berlin") == ["true"]
+
+
+def test_cli5_calls_that_share_a_java_client_keep_to_their_own_transactions(java, db):
+    lines = java(
+        maven.class_path(ADBC),
+        """
+        var at = Location.forGrpcInsecure(host, port);
+        var flight = FlightClient.builder(new RootAllocator(), at).build();
+        var c = new FlightSqlClient(flight);
+        CallOption[] o = {flight.authenticateBasicToken("ada", "x").get()};
+        var first = c.beginTransaction(o);
+        attempt(() -> c.beginTransaction(o));
+        c.executeUpdate("INSERT INTO t VALUES (2)", first, o);
+        c.executeUpdate("INSERT INTO t VALUES (3)", o);
+        c.rollback(first, o);
+        attempt(() -> c.commit(first, o));""",
+        ARROW_IMPORTS,
+    )
+    assert keys(db) == [1, 3]
+    assert "25001" in lines[0] and "25P02" in lines[1], lines

@@ -187,6 +187,20 @@ def test_k79_a_loss_is_not_forgotten_once_another_has_been_told_of_it(db, proxy,
     assert keys(db) == [1, 5]
 
 
+def test_k79_a_block_that_follows_anothers_in_one_call_is_recorded(db, proxy):
+    first = Bare(proxy, "ada", "x")
+    first.run("BEGIN; INSERT INTO t VALUES (2)")
+    second = beside(first, proxy.address)
+    with pytest.raises(ArrowException, match="25P02"):
+        second.run("SELECT 1")
+    second.run("ROLLBACK; BEGIN; INSERT INTO t VALUES (3)")
+    first.run("COMMIT")
+    proxy.cut()
+    with pytest.raises(ArrowException, match="25P02"):
+        second.run("INSERT INTO t VALUES (4); COMMIT")
+    assert keys(db) == [1, 2]
+
+
 def test_k79_a_setting_does_not_pass_between_connections(proxy):
     first = Bare(proxy, "ada", "x")
     first.run("SELECT 1")

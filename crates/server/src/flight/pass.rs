@@ -62,6 +62,8 @@ pub struct Carried {
     pub is_uninformed: bool,
     /// The open block, with the id by which the client knows it.
     pub transaction: Option<(u64, Remains)>,
+    /// That block has changes in this very session. No pass carries this.
+    pub has_own_changes: bool,
     pub version: Version,
 }
 
@@ -73,6 +75,7 @@ impl Carried {
             settings: session.changed_variables(),
             has_lost_settings: session.has_lost_settings(),
             transaction: session.remains().map(|remains| (id, remains)),
+            has_own_changes: session.tables().catalog().has_changes(),
             ..Self::default()
         }
     }
@@ -88,6 +91,7 @@ impl Carried {
         self.settings == other.settings
             && self.headers == other.headers
             && self.has_lost_settings == other.has_lost_settings
+            && self.has_own_changes == other.has_own_changes
             && block(self) == block(other)
     }
 

@@ -111,14 +111,16 @@ impl Register {
 
         let blocks = [own].into_iter().chain(later.iter().map(|it| &it.state));
         let mut blocks = blocks.filter_map(|it| it.transaction.as_ref());
-        let unnamed = |(id, _): &(u64, Remains)| (*id, Remains::Lost { is_chained: false });
+        let unnamed = |_: &(u64, Remains)| (0, Remains::Lost { is_chained: false });
         if pass.transaction.is_none() {
             // The block may be another's. In that, this client's writes would be confirmed and never
             // committed. Whoever names a driver's block is told that it has ended.
             now.transaction =
                 blocks.find(|(_, it)| client.relies_on_block || !it.is_drivers()).map(unnamed);
         } else if let Some(lost) = blocks.find(|(_, it)| matches!(it, Remains::Lost { .. })) {
-            now.transaction = Some(lost.clone());
+            // Beside a driver's block, statements that name none would commit by themselves.
+            now.transaction =
+                Some(if pass.is_in_drivers_block() { lost.clone() } else { unnamed(lost) });
         } else if is_shared && direct.iter().any(|it| !it.state.means_the_same(pass)) {
             now.lose_block();
         } else if now.transaction.is_none() && pass.is_in_drivers_block() && client.relies_on_block
@@ -202,6 +204,17 @@ mod tests {
         enter(&mut register, Carried { transaction: LOST, ..pass(1) }, 0);
         enter(&mut register, pass(0), 0);
         assert_eq!(next_session(&register, None).transaction, LOST);
+    }
+
+    #[test]
+    fn k79_a_block_of_sql_is_not_taken_for_another_connections_named_one() {
+        let mut register = Register::default();
+        let named = Some((7, Remains::Lost { is_chained: true }));
+        enter(&mut register, Carried { transaction: named, ..pass(0) }, 0);
+        let found =
+            RecordedPasses { text: None, continuity: String::new(), forgotten_before: None };
+        let shown = Carried { transaction: LOST, ..pass(0) };
+        assert_eq!(register.resolve(&shown, &found, &Newcomer::default()).transaction, LOST);
     }
 
     #[test]
