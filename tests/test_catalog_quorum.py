@@ -155,12 +155,12 @@ def test_an_administrator_goes_on_after_a_zone_is_lost_for_good(tmp_path, zones)
 
 @pytest.mark.parametrize("coordinators", [1, 2])
 def test_workers_that_drain_at_once_hand_their_replicas_over(tmp_path, coordinators):
-    with started(tmp_path, workers=4, coordinators=coordinators) as cluster:
-        left, *leaving = cluster.workers
+    with started(tmp_path, workers=5, coordinators=coordinators) as cluster:
+        left, leaving = cluster.workers[:2], cluster.workers[2:]
         for worker in leaving:
             os.kill(worker.pid, signal.SIGTERM)
         wait_until(lambda: not any(it.alive for it in leaving), "them to exit")
-        assert replicas(cluster) == [left.name]
+        assert replicas(cluster) == [it.name for it in left]
         assert run(cluster, "CREATE VIEW v AS SELECT 1") == []
 
 
@@ -202,8 +202,9 @@ def test_a_disk_does_not_vouch_under_the_name_of_a_replica_that_it_never_was(tmp
             cluster.restart(worker)
         await_workers(cluster, 3)
         assert state_of(cluster, SOON + "SELECT * FROM v") == "57014"
-        cluster.restart(told[1])
-        await_workers(cluster, 4)
+        for worker in told[1:]:
+            cluster.restart(worker)
+        await_workers(cluster, 5)
         assert run(cluster, RECOVER) == []
         assert run(cluster, "SELECT * FROM v") == [(2,)]
 
@@ -267,6 +268,8 @@ def test_a_recovery_follows_the_set_to_workers_that_the_backup_never_had(tmp_pat
         for worker in new[:2]:
             cluster.restart(worker)
         await_workers(cluster, 3)
+        assert state_of(cluster, SOON + RECOVER) == "57014"
+        cluster.restart(new[2])
         assert run(cluster, RECOVER) == []
         assert run(cluster, "SELECT * FROM v") == [("last",)]
 

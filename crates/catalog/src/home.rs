@@ -1,9 +1,10 @@
 //! Tells the catalog that coordinators have used from a copy of it, which may be of any age.
 //!
 //! A catalog that is proven current notes its home: a number that its database has, and no copy shares.
-//! It matters only when the replicas cannot prove the catalog, as after all disks have been emptied.
+//! A copy needs a stronger proof.
 
 use pivotwell_protocol::Result;
+use pivotwell_replication::Origin;
 
 use crate::{Catalog, Durability, Period, Transaction, values};
 
@@ -16,8 +17,30 @@ const NOWHERE: u64 = i64::MAX as u64;
 impl Catalog {
     /// Whether it has been copied, restored or failed over since it last [settled](Self::settle).
     pub fn has_moved(&self) -> Result<bool> {
-        let (noted, now) = self.homes()?;
-        Ok(noted != 0 && noted != now)
+        Ok(self.origin()? != Origin::Same)
+    }
+
+    pub fn origin(&self) -> Result<Origin> {
+        Ok(match self.homes()? {
+            (noted, now) if noted == 0 || noted == now => Origin::Same,
+            // The upper half of a server's number is its timeline.
+            (noted, now) if noted as u32 == now as u32 => Origin::Standby,
+            _ => Origin::Copy,
+        })
+    }
+
+    /// Whether the database's server now feeds a standby, or keeps a slot for one.
+    pub fn has_standby(&self) -> Result<bool> {
+        let sql =
+            "SELECT count(*) FROM pg_stat_replication WHERE application_name <> 'pg_basebackup'
+                   UNION ALL SELECT count(*) FROM pg_replication_slots WHERE NOT temporary";
+        Ok(self.is_on_a_server()
+            && self.database().glance(sql, &[], |row| row.get::<u64>(0))?.iter().any(|it| *it > 0))
+    }
+
+    /// Only a server can have a second primary beside it.
+    pub fn is_on_a_server(&self) -> bool {
+        self.files().is_empty()
     }
 
     /// Notes that it is the cluster's catalog where it is, if that is still where it was in `period`.

@@ -12,6 +12,7 @@ mod contents;
 mod counts;
 mod database;
 pub mod encoding;
+mod giving_up;
 mod history;
 mod home;
 mod late_commits;
@@ -60,7 +61,7 @@ pub use manifests::{
 pub use ownership::{Coordinator, DISTINCT_IDS, LEASE, Member, Roll, Unfinished};
 pub use passes::RecordedPasses;
 pub use recorder::QueryChange;
-pub use replica_records::ReplicaRecord;
+pub use replica_records::{ReplicaContents, ReplicaRecord};
 pub use replica_set::RecordedSet;
 pub use statistics::{ColumnStatistics, Statistics};
 pub use tables::{Table, TableDefinition, duplicate_table};

@@ -26,6 +26,7 @@ pub(crate) use self::changes::{
     has_more_copies, has_rows_since, mark_dropped, revise_in, save_written,
 };
 pub(crate) use self::disks::check as check_disks;
+pub(crate) use self::disks::note_present;
 pub use self::disks::{Checked, disks_changed};
 pub use self::epochs::SignOfLife;
 pub(crate) use self::epochs::{CommitIds, add_epochs, read_epochs};

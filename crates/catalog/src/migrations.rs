@@ -40,6 +40,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("catalog-replicas"),
     migration!("first-catalog-replicas"),
     migration!("unsettled"),
+    migration!("given-up-commits"),
 ];
 
 /// Rises with every change of the layout.

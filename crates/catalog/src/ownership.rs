@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use pivotwell_protocol::{Error, QueryId, Result, SqlState, Term};
+use pivotwell_replication::Origin;
 
 use crate::{Catalog, Durability, Row, values};
 
@@ -78,8 +79,11 @@ impl Coordinator {
 impl Catalog {
     /// Makes this process a coordinator, and returns its id. Any earlier one of its name is gone.
     pub fn join(&self, member: Member) -> Result<u64> {
+        // Those that a copy lists work for the original. Any that do not soon renew their leases.
+        let is_copy = self.origin()? == Origin::Copy;
         let id = self.database().write(Durability::Now, |db| {
-            db.execute("UPDATE coordinators SET gone = 1 WHERE name = $1", &values![member.name])?;
+            let sql = "UPDATE coordinators SET gone = 1 WHERE name = $1 OR $2 = 1";
+            db.execute(sql, &values![member.name, is_copy])?;
             db.execute(
                 "DELETE FROM coordinators WHERE renewed_at < now_micros() - $1",
                 &values![FORGOTTEN_AFTER],

@@ -10,13 +10,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pivotwell_protocol::{CommitId, EpochId, Error, RecordSpan, ReplicaMark, Result, SqlState};
-use pivotwell_replication::{Epoch, Epochs, LEAP};
+use pivotwell_protocol::{EpochId, Error, RecordSpan, ReplicaMark, Result, SqlState};
+use pivotwell_replication::{Epoch, Epochs, History, LEAP, Standing};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
 use crate::backup::insert;
+use crate::giving_up::{note_forced, read_history};
 use crate::history::forget_running_queries;
 use crate::manifests::{REVISION, add_epochs, read_epochs};
 use crate::migrations::LAYOUT;
@@ -28,13 +29,15 @@ const KEY: &str = "archive";
 pub(crate) const BACKUPS_LACK_KEY: &str = "backups lack the key";
 const LINEAGE: &str = "lineage";
 pub(crate) const RECOVERIES: &str = "recoveries";
+const GIVEN_UP: &str = "given_up_commits";
+const LAST_FORCED: &str = "last_forced";
 const COUNTERS: [&str; 4] = [REVISION, "tables", "views", "users"];
 /// Columns of `tables`.
 const SCHEMA: usize = 4;
 const STATISTICS: usize = 6;
 
 /// The small tables, of which a record has all of these rows or none.
-const WHOLE: [(&str, &str, Sent); 9] = [
+const WHOLE: [(&str, &str, Sent); 11] = [
     ("views", "true", Sent::WithViews),
     ("users", "true", Sent::WithUsers),
     ("grants", "true", Sent::WithUsers),
@@ -44,6 +47,8 @@ const WHOLE: [(&str, &str, Sent); 9] = [
     ("disks", "true", Sent::Always),
     ("backups", "true", Sent::Always),
     (replica_set::TABLE, "true", Sent::Always),
+    (GIVEN_UP, "true", Sent::Always),
+    (LAST_FORCED, "true", Sent::Always),
 ];
 
 enum Sent {
@@ -54,10 +59,16 @@ enum Sent {
 
 pub struct ReplicaRecord {
     pub span: RecordSpan,
-    /// The last commit of each epoch that has any in the span.
-    pub commits: Vec<CommitId>,
+    /// Of the catalog, when it was made.
+    pub epochs: Epochs,
     /// Its length, a nonce, and its encrypted changes.
     pub bytes: Vec<u8>,
+}
+
+/// What the records of one replica come to.
+pub struct ReplicaContents {
+    pub history: History,
+    all: Changes,
 }
 
 /// What has changed over a span. Since 0, that is the whole catalog.
@@ -88,7 +99,10 @@ impl Catalog {
     /// The record that brings a replica from `head` up to now. It is a snapshot if no other fits.
     /// Fails if the replica has a commit that this catalog lacks, since it must then stay as it is.
     pub fn replica_record(&self, head: Option<ReplicaMark>) -> Result<ReplicaRecord> {
-        let (key, changes) = self.database().read(|db| Ok((key(db)?, Changes::read(db, head)?)))?;
+        let (key, changes, epochs) = self.database().read(|db| {
+            let epochs = read_epochs(db)?;
+            Ok((key(db)?, Changes::read(db, &epochs, head)?, epochs))
+        })?;
         let encoded = postcard::to_stdvec(&changes).map_err(Error::internal)?;
         let mut sealed = zstd::bulk::compress(&encoded, 1).map_err(Error::internal)?;
         let nonce: [u8; NONCE_LEN] = rand::random();
@@ -99,14 +113,11 @@ impl Catalog {
         )
         .map_err(Error::internal)?;
         let bytes = [&(sealed.len() as u64).to_le_bytes()[..], &nonce, &sealed].concat();
-        let last_of = |(&epoch, &(revision, _))| CommitId { revision, epoch };
-        let commits = changes.epochs.iter().map(last_of).collect();
-        Ok(ReplicaRecord { span: changes.span, commits, bytes })
+        Ok(ReplicaRecord { span: changes.span, epochs, bytes })
     }
 
-    /// Becomes what the records of `replica` describe, in one transaction, unless it has their last
-    /// commit already. Says whether it has changed.
-    pub fn recover(&self, mut replica: Vec<u8>) -> Result<bool> {
+    /// `replica` is the bytes of its records.
+    pub fn open_replica(&self, mut replica: Vec<u8>) -> Result<ReplicaContents> {
         let (key, mut rest) = (self.database().read(key)?, &mut replica[..]);
         let mut all = open_next(&key, &mut rest).filter(|first| first.span.since == 0);
         while !rest.is_empty() {
@@ -114,13 +125,29 @@ impl Catalog {
             all.as_ref().ok_or_else(unreadable)?;
         }
         let all = all.ok_or_else(unreadable)?;
+        Ok(ReplicaContents { history: all.history()?, all })
+    }
+
+    /// Becomes what the replica describes, in one transaction, unless it accounts for all of that
+    /// already. Says whether it has changed.
+    pub fn recover(&self, replica: &ReplicaContents, standing: Standing) -> Result<bool> {
+        let ReplicaContents { history, all } = replica;
         let has_changed = self.database().write(Durability::Now, |db| {
-            let has_changed = all.save(db)?;
-            if has_changed {
-                crate::manifests::close_open_backups(db)?;
-                self.repeat_reset(db)?;
+            let own = read_history(db)?;
+            if own.covers(history) {
+                return Ok(false);
             }
-            Ok(has_changed)
+            if !history.may_replace(&own, standing) {
+                return Err(parted());
+            }
+            all.save(db, &own.epochs, &history.epochs)?;
+            let set = history.set_after_recovery(&own, standing);
+            if set != history.set && !set.members.is_empty() {
+                replica_set::save(db, &set)?;
+            }
+            crate::manifests::close_open_backups(db)?;
+            self.repeat_reset(db)?;
+            Ok(true)
         })?;
         if has_changed {
             self.withdraw_proof();
@@ -135,16 +162,15 @@ impl Catalog {
 }
 
 impl Changes {
-    fn read(db: &Transaction, head: Option<ReplicaMark>) -> Result<Self> {
-        let epochs = read_epochs(db)?;
+    fn read(db: &Transaction, epochs: &Epochs, head: Option<ReplicaMark>) -> Result<Self> {
         let (Some(commit), true) =
-            (epochs.last_commit(), head.is_none_or(|it| epochs.know(it.commit)))
+            (epochs.last_commit(), head.is_none_or(|it| epochs.account_for(it.commit)))
         else {
             return Err(refusal("the replica has a commit that the catalog lacks"));
         };
         // Rows are read whole, so an upgrade begins a lineage too.
         let lineage = db.counter(LINEAGE)?.wrapping_add(LAYOUT);
-        let head = head.filter(|it| it.lineage == lineage);
+        let head = head.filter(|it| it.lineage == lineage && epochs.have(it.commit));
         if head.is_none() {
             db.take_time()?;
         }
@@ -165,9 +191,10 @@ impl Changes {
                 whole.insert(table.to_owned(), rows);
             }
         }
-        let is_news = |it: &Epoch| it.committed > since || it.doubted && head.is_none();
-        let epochs = epochs.0.into_iter().filter(|(_, epoch)| is_news(epoch));
-        let epochs = epochs.map(|(id, it)| (id, (it.committed, it.doubted))).collect();
+        let is_news =
+            |it: &Epoch| it.committed > since || it.given_up > 0 || it.doubted && head.is_none();
+        let epochs = epochs.0.iter().filter(|(_, epoch)| is_news(epoch));
+        let epochs = epochs.map(|(id, it)| (*id, (it.committed, it.doubted))).collect();
         let mark = ReplicaMark { commit, lineage, versions: [version, views, users] };
         let span = RecordSpan { since, mark };
         Ok(Self { span, counters, epochs, tables, stored_tables, stored_files, whole })
@@ -193,22 +220,35 @@ impl Changes {
         Some(self)
     }
 
-    /// They must be since 0. Says whether the database needed them.
-    fn save(&self, db: &Transaction) -> Result<bool> {
-        db.take_time()?;
+    /// They must be since 0.
+    fn history(&self) -> Result<History> {
+        let rows = |table| self.whole.get(table).map_or(&[][..], Vec::as_slice);
         let epoch = |&(committed, doubted)| Epoch { committed, doubted, ..Epoch::default() };
-        let replicated = Epochs(self.epochs.iter().map(|(id, it)| (*id, epoch(it))).collect());
-        let own = read_epochs(db)?;
-        if own.know(self.span.mark.commit) {
-            return Ok(false);
+        let mut epochs = Epochs(self.epochs.iter().map(|(id, it)| (*id, epoch(it))).collect());
+        for row in rows(GIVEN_UP) {
+            epochs.0.entry(EpochId(row.get::<i64>(0)? as u64)).or_default().given_up =
+                row.get(1)?;
         }
-        if own.last_commit().is_some_and(|last| !replicated.know(last)) {
-            return Err(refusal(
-                "the catalog and the replica each have commits that the other lacks",
-            )
-            .with_hint("Restore a backup from before they parted."));
+        // The replica of an earlier version does not say.
+        let forced_at = rows(LAST_FORCED).first().map_or(Ok(u64::MAX), |row| row.get(0))?;
+        Ok(History { epochs, set: replica_set::of_rows(rows(replica_set::TABLE))?, forced_at })
+    }
+
+    /// They must be since 0.
+    fn save(&self, db: &Transaction, own: &Epochs, replicated: &Epochs) -> Result<()> {
+        db.take_time()?;
+        // An epoch that loses commits forgets which of its writes have ended, so their files are set aside.
+        let mut replicated = replicated.clone();
+        for (id, epoch) in own.0.iter().filter(|(_, it)| it.committed > 0) {
+            let kept = replicated.0.entry(*id).or_default();
+            if kept.committed < epoch.committed {
+                kept.doubted = true;
+                db.execute("DELETE FROM epochs WHERE id = $1", &values![id.0 as i64])?;
+            }
         }
         add_epochs(db, &replicated)?;
+        // The replica does not say which have been closed since, and have had their files deleted.
+        db.execute("UPDATE epochs SET closed = 1", &[])?;
         self.save_tables(db)?;
         let files = || self.stored_files.values().flat_map(|files| &files.changed);
         db.execute("DELETE FROM stored_tables WHERE id >= 0", &[])?;
@@ -233,9 +273,12 @@ impl Changes {
         let sql = "UPDATE disks SET changed = $1 WHERE changed = 0 OR $1 - changed <= $2";
         db.execute(sql, &values![db.counter(REVISION)?, LEAP / 2])?;
         replica_set::note_recovery(db, self.whole.contains_key(replica_set::TABLE))?;
+        if !self.whole.contains_key(LAST_FORCED) {
+            note_forced(db)?;
+        }
         db.advance(RECOVERIES, 1)?;
         forget_running_queries(db)?;
-        begin_lineage(db).map(|()| true)
+        begin_lineage(db)
     }
 
     /// A table whose statistics are still the same keeps its sample.
@@ -347,6 +390,13 @@ pub(crate) fn begin_lineage(db: &Transaction) -> Result<()> {
 
 fn refusal(message: &str) -> Error {
     Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+}
+
+fn parted() -> Error {
+    refusal("the histories of the catalog and the replica have parted, and both are kept").with_hint(
+        "To go on with the catalog's, run ALTER SYSTEM ACCEPT CATALOG, which gives up the replica's. \
+         To go on with the replica's, restore a backup from before they parted, and recover that.",
+    )
 }
 
 fn unreadable() -> Error {

@@ -6,8 +6,8 @@
 //! ```
 //!
 //! The catalog has replicas on a few disks. [`catalog_replicas`] confirms each commit on a quorum of them,
-//! [`replica_changes`] moves them, [`proof`] tells whether the catalog is current, and [`recovery`]
-//! brings it up to date if it is not.
+//! [`replica_changes`] moves them, [`proof`] tells whether the catalog is current, and [`renewal`]
+//! whether it still is. If it is not, [`recovery`] brings it up to date, or [`giving_up`] goes on without.
 //!
 //! Every coordinator reconciles the disks that join it, and says in the catalog what it is reading
 //! and writing. The one that has the lease also copies and deletes.
@@ -15,6 +15,7 @@
 mod catalog_replicas;
 mod committing;
 mod disk_registry;
+mod giving_up;
 mod late_commits;
 mod local_record;
 mod locating;
@@ -22,6 +23,7 @@ mod maintenance;
 mod proof;
 mod reading;
 mod recovery;
+mod renewal;
 mod replica_changes;
 mod rounds;
 mod writing;
@@ -76,6 +78,8 @@ struct Shared {
     attempts: AtomicU64,
     findings: watch::Sender<(u64, Result<Finding>)>,
     proof_wanted: Notify,
+    /// Too few replicas answered the last renewal.
+    has_lapsed: AtomicBool,
     /// The last period that was proven, and the queries that were running by then.
     earlier_queries: Mutex<Option<(Period, BTreeSet<QueryId>)>>,
     /// The last that was made for a commit. Held while another is.
@@ -122,6 +126,7 @@ impl Storage {
             attempts: AtomicU64::default(),
             findings: watch::Sender::new((0, Err(unproven()))),
             proof_wanted: Notify::new(),
+            has_lapsed: AtomicBool::default(),
             earlier_queries: Mutex::default(),
             last_record: Mutex::default(),
             senders: Semaphore::new(2 * MOST_REPLICAS),
@@ -181,6 +186,7 @@ impl Storage {
         loop {
             let leased = self.blocking(|storage| {
                 storage.report()?;
+                storage.look_for_a_standby();
                 storage.give_up_silent_coordinators()?;
                 let reaches_disks =
                     storage.0.disk_registry.borrow().members.values().any(Member::serves);

@@ -9,6 +9,7 @@
 //! It decides nothing. Which files a table has and where their copies belong is in the catalog, and
 //! a copy is deleted only when a coordinator says so.
 
+mod absence;
 mod catalog_replica;
 mod copying;
 mod folder;
@@ -86,6 +87,15 @@ impl FileStore {
     /// The process must start again, since it goes on answering for the old one.
     pub async fn give_up_disk_id(&self) -> Result<()> {
         self.on_disk(Folder::give_up_id).await.map_err(write_error)
+    }
+
+    /// The worker has been paused, or cut off from a coordinator that may have gone on without it.
+    pub fn note_absence(&self) {
+        self.0.folder.absence.lock().note();
+    }
+
+    pub fn note_lost_coordinator(&self) {
+        self.0.folder.absence.lock().note_lost_coordinator();
     }
 
     fn disk(&self) -> DiskId {

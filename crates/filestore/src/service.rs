@@ -48,7 +48,14 @@ impl FileService for FileStore {
             FileRequest::DescribeReplica => {
                 self.reply(|folder| folder.describe_replica().map(FileReply::Replica))
             }
+            FileRequest::RecallReplica => {
+                self.reply(|folder| Ok(FileReply::Replica(folder.recall_replica())))
+            }
+            FileRequest::TakeBack(files) => {
+                self.reply(move |folder| folder.take_back(&files).map(|()| FileReply::Done))
+            }
             FileRequest::Inventory { fence } => {
+                self.0.folder.absence.lock().note_question();
                 self.reply(move |folder| folder.inventory(fence).map(FileReply::Inventory))
             }
             FileRequest::Remove { inventory, delete, set_aside } => self.reply(move |folder| {

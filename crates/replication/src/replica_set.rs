@@ -18,6 +18,8 @@ pub const MOST_REPLICAS: usize = 5;
 /// A member that is away is not dropped from a set of this size, unless another takes its place. A
 /// set of two needs both, so it would tolerate no more failures, and could not use the one that returns.
 const FEWEST_BY_ABSENCE: usize = 3;
+/// Only an administrator's word leaves the catalog's last commits on one disk.
+const FEWEST_BY_DRAINING: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Replica {
@@ -51,7 +53,7 @@ pub enum Availability {
     Away,
     /// It has been away for so long that it should be replaced.
     Overdue,
-    /// It has been told to stop. It leaves the set, unless that would leave the set in one zone.
+    /// It has been told to stop. It leaves the set, unless that would leave one member or zone.
     Draining,
     Retiring,
 }
@@ -114,10 +116,14 @@ impl ReplicaSet {
         wanted.extend(overdue.into_iter().take(short).cloned());
         if let Some(zone) = wanted.first().map(|it| it.zone.clone()).filter(Option::is_some)
             && count_zones(&wanted) == 1
-            && let Some(apart) = draining.into_iter().find(|it| it.zone != zone)
+            && let Some(apart) = draining.iter().copied().find(|it| it.zone != zone)
         {
             wanted.truncate(MOST_REPLICAS - 1);
             wanted.push(apart.clone());
+        }
+        let short = FEWEST_BY_DRAINING.saturating_sub(wanted.len());
+        if !wanted.is_empty() {
+            wanted.extend(draining.into_iter().take(short).cloned());
         }
         wanted.sort();
         wanted
@@ -257,7 +263,9 @@ mod tests {
             ("a1 a2 a3 b1", &[("a1 a2 a3", Serving), ("b1", Overdue)], "a1 a2 a3 b1"),
             ("w1 w2", &[("w1", Serving), ("w2", Retiring)], "w1"),
             ("w1", &[("w1", Retiring)], "w1"),
-            ("w1 w2 w3", &[("w1", Serving), ("w2 w3", Draining)], "w1"),
+            ("w1 w2 w3", &[("w1", Serving), ("w2 w3", Draining)], "w1 w2"),
+            ("w1 w2", &[("w1", Serving), ("w2", Draining)], "w1 w2"),
+            ("w1 w2", &[("w1 w3", Serving), ("w2", Draining)], "w1 w3"),
             ("a1 a2 b1 b2", &[("a1 a2", Serving), ("b1 b2", Draining)], "a1 a2 b1"),
             ("a1 a2 b1", &[("a1 a2", Serving), ("b1", Retiring)], "a1 a2"),
         ] {

@@ -185,7 +185,7 @@ impl Control {
         let Some(Report::Hello(hello)) = incoming.message().await? else {
             return Err(Status::failed_precondition("the stream must begin with a hello"));
         };
-        let claim = self.claims.claim(&hello).map_err(Status::already_exists)?;
+        let claim = self.claims.claim(&hello)?;
 
         let (orders, outgoing) = mpsc::unbounded_channel();
         let (listening, abandoned) = oneshot::channel::<()>();

@@ -39,6 +39,8 @@ use crate::wear::Pin;
 pub const MAX_UNSENT_REPORTS: usize = 1 << 16;
 /// Heartbeats are left out while this many reports wait, since they would be stale on arrival.
 const HEARTBEAT_BACKLOG: usize = 64;
+/// A worker that has slept through so many heartbeats may have been missed.
+const BEATS_OF_A_PAUSE: u32 = 15;
 /// How often heartbeats say what running attempts have used. It is the most that a profile lacks of
 /// an attempt that is lost with its worker, or still runs when its query ends.
 const TIME_BETWEEN_USAGES: Duration = Duration::from_millis(200);
@@ -56,6 +58,7 @@ pub async fn live(
     let mut incarnation = Incarnation::new(node.clone(), reports);
     let reason = incarnation.obey(orders, draining).await;
     node.metrics.coordinators.dec();
+    node.stored.note_lost_coordinator();
     incarnation.end().await;
     reason
 }
@@ -128,6 +131,7 @@ impl Incarnation {
         draining: &CancellationToken,
     ) -> Error {
         let mut drain = std::pin::pin!(draining.cancelled().fuse());
+        let mut awake_at = Instant::now();
         loop {
             let handled = tokio::select! {
                 order = orders.next() => match order {
@@ -139,6 +143,10 @@ impl Incarnation {
                 _ = self.heartbeats.tick() => self.beat(),
                 () = &mut drain => self.send(Report::Draining),
             };
+            let slept = std::mem::replace(&mut awake_at, Instant::now()).elapsed();
+            if slept > self.heartbeats.period() * BEATS_OF_A_PAUSE {
+                self.node.stored.note_absence();
+            }
             if let Err(reason) = handled {
                 return reason;
             }

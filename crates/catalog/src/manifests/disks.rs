@@ -51,7 +51,7 @@ pub(crate) fn check<'a>(
 }
 
 /// Lists these disks, as changed at `revision`.
-pub(super) fn note_present(db: &Transaction, disks: &[Arc<Holder>], revision: u64) -> Result<()> {
+pub(crate) fn note_present(db: &Transaction, disks: &[Arc<Holder>], revision: u64) -> Result<()> {
     db.execute_each(
         "INSERT INTO disks VALUES ($1, $2, $3, 0, $4) ON CONFLICT (id) DO UPDATE SET changed = $4",
         disks.iter().map(|it| values![it.disk.0 as i64, it.name, it.address, revision]),

@@ -132,9 +132,26 @@ fn a_backup_keeps_its_files_through_a_merge_and_restores_into_either_database() 
         let restored = Catalog::open(location).unwrap();
         assert_eq!((parts(&restored)[0].clone(), restored.tables()), (vec![1, 2], vec![table]));
         let latest = catalog.epochs().unwrap().last_commit().unwrap();
-        assert!(!restored.epochs().unwrap().know(latest));
+        assert!(!restored.epochs().unwrap().account_for(latest));
         assert!(restore(&backup, location).is_err());
         back_up(location, &backup).unwrap();
+    });
+}
+
+#[test]
+fn ops5_a_restored_copy_knows_no_living_coordinator_of_the_original() {
+    on_each_backend(|location| {
+        let folder = tempfile::tempdir().unwrap();
+        let (first, backup) = (folder.path().join("first.db"), folder.path().join("backup"));
+        let original = Catalog::open(&first).unwrap();
+        original.join(crate::Member::default()).unwrap();
+        back_up(first.to_str().unwrap(), &backup).unwrap();
+
+        restore(&backup, location).unwrap();
+        let copy = Catalog::open(location).unwrap();
+        let own = copy.join(crate::Member { name: "trial".into(), ..Default::default() }).unwrap();
+        let alive = copy.roll().unwrap().coordinators.into_iter().filter(|it| !it.gone);
+        assert_eq!(Vec::from_iter(alive.map(|it| it.id)), [own]);
     });
 }
 

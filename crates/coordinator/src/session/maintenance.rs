@@ -46,12 +46,21 @@ impl Session {
     }
 
     pub(super) async fn accept_catalog(&self) -> Result<Answer> {
-        self.engine.storage.accept_catalog().await?;
-        self.incomplete_tables().await
+        let (storage, logins) = (&self.engine.storage, &self.engine.logins);
+        loop {
+            let preparing = async {
+                let acceptance = storage.prepare_acceptance().await?;
+                let user = logins.current(&self.identity).await?;
+                user.require_admin("accept the catalog").map(|()| acceptance)
+            };
+            if storage.accept_catalog(self.interrupt.guard(preparing).await?).await? {
+                return self.incomplete_tables().await;
+            }
+        }
     }
 
     pub(super) async fn recover_catalog(&self) -> Result<Answer> {
-        self.engine.storage.recover_catalog().await?;
+        self.interrupt.guard(self.engine.storage.recover_catalog()).await?;
         self.incomplete_tables().await
     }
 

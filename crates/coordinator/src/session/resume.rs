@@ -37,7 +37,7 @@ impl Session {
     /// Its time runs from when it was submitted, and it counts as a cursor here. If an earlier answer
     /// to it `is_counted` still, the limit on those does not refuse it.
     pub async fn resume(&self, query: QueryId, from: Bookmark, is_counted: bool) -> Result<Answer> {
-        self.interrupt.guard(self.engine.storage.await_catalog()).await?;
+        self.interrupt.guard(self.engine.storage.await_proof()).await?;
         let mut limits = self.engine.quotas.limits(&self.identity.name);
         if is_counted {
             limits.cursors = u64::MAX;

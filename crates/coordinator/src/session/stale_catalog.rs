@@ -19,7 +19,8 @@ impl Session {
     /// rests on none.
     pub(super) async fn await_catalog(&self, statement: &Statement) -> Result<Option<Proof>> {
         let storage = &self.engine.storage;
-        match !storage.believes_catalog() && self.is_exempt(statement).await? {
+        let may_wait = !storage.believes_catalog() || storage.renews_proofs();
+        match may_wait && self.is_exempt(statement).await? {
             true => Ok(None),
             false => self.interrupt.guard(storage.await_proof()).await.map(Some),
         }

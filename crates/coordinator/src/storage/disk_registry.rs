@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use pivotwell_catalog::Catalog;
 use pivotwell_protocol::{Bytes, CommitId, DiskId, Holder, Mount, ReplicaStatus, Result};
-use pivotwell_replication::ReplicaSet;
+use pivotwell_replication::{Epochs, History, ReplicaSet};
 use pivotwell_sql::system::{WorkerRow, WorkerState};
 
 use super::Storage;
@@ -24,6 +24,8 @@ pub(super) struct DiskRegistry {
     pub members: BTreeMap<DiskId, Member>,
     /// Changes whenever a disk comes, goes or moves.
     pub version: u64,
+    /// The latest with which the disks have been compared.
+    pub epochs: Epochs,
 }
 
 #[derive(Clone)]
@@ -42,14 +44,22 @@ pub(super) struct Member {
     pub changes_recorded: u64,
     /// The catalog lists no copy that was missing when this run of its worker began.
     pub reconciled: bool,
+    /// It has said what it knows of the catalog, in any run since this coordinator started.
+    pub has_spoken: bool,
     /// It remembers this commit, and the catalog does not.
     pub ahead: Option<CommitId>,
     /// What it knew of the catalog when it last said so.
     pub replica: ReplicaStatus,
+    /// The head of its replica when that was last read, and its history unless it was unreadable.
+    pub history: Option<(CommitId, Option<Arc<History>>)>,
     /// The catalog replica that it is, if its worker has another name now and no worker has that one.
     pub former_name: Option<String>,
     /// Held while its replica is brought up to a commit.
     pub sending: Arc<tokio::sync::Mutex<()>>,
+    /// Held while it is asked for a proof, so that questions to a slow disk do not pile up.
+    pub asking: Arc<tokio::sync::Mutex<()>>,
+    /// It was there when this coordinator accepted the catalog.
+    pub saw_acceptance: bool,
     /// When it last failed to write its replica, unless it has succeeded since.
     pub replica_failed_at: Option<Instant>,
     /// It has been considered for the catalog's replicas since its worker last started or began to drain.
@@ -68,6 +78,37 @@ pub(super) struct Member {
 impl DiskRegistry {
     pub fn ahead(&self) -> impl Iterator<Item = (&Holder, CommitId)> {
         self.members.values().filter_map(|member| Some((&*member.holder, member.ahead?)))
+    }
+
+    /// Notes which disks remember a commit that the catalog does not account for. `epochs` must have
+    /// been read after the `answers` came. A disk stays ahead until the catalog does account for it.
+    pub fn compare<'a>(
+        &mut self,
+        answers: impl Fn(DiskId) -> Option<&'a ReplicaStatus>,
+        epochs: &Epochs,
+        catalog: &Catalog,
+    ) {
+        if epochs.last_commit() >= self.epochs.last_commit() {
+            self.epochs = epochs.clone();
+        }
+        let epochs = &self.epochs;
+        for (&disk, member) in &mut self.members {
+            member.has_spoken |= answers(disk).is_some();
+            let found = answers(disk).filter(|it| epochs.first_unknown(it).is_some());
+            if found.is_some() && member.ahead.is_none() {
+                let worker = &member.holder.name;
+                tracing::error!(worker, "the catalog is older than this worker's files");
+                catalog.withdraw_proof();
+            }
+            if let Some(status) = found {
+                member.replica = status.clone();
+            }
+            if found.is_some() || member.ahead.is_some() {
+                let earlier = member.ahead.filter(|it| !epochs.account_for(*it));
+                member.ahead = epochs.first_unknown(&member.replica).max(earlier);
+            }
+            epochs.vet(&mut member.replica);
+        }
     }
 
     pub fn serves(&self, disk: DiskId) -> bool {
@@ -120,10 +161,14 @@ impl DiskRegistry {
                 changes: earlier.map_or(0, |it| it.changes) + 1,
                 changes_recorded: 0,
                 reconciled: false,
+                has_spoken: earlier.is_some_and(|it| it.has_spoken),
                 ahead: earlier.and_then(|it| it.ahead),
                 replica: ReplicaStatus::default(),
+                history: None,
                 former_name: None,
                 sending: Arc::default(),
+                asking: Arc::default(),
+                saw_acceptance: false,
                 replica_failed_at: None,
                 is_reviewed: false,
                 missed_since: Some(
@@ -175,19 +220,7 @@ impl Member {
     }
 
     pub fn can_replicate(&self) -> bool {
-        self.serves() && self.replica_failed_at.is_none()
-    }
-
-    /// `ahead` is a commit that it remembers and the catalog lacks, if there is any.
-    pub fn note_ahead(&mut self, ahead: Option<CommitId>, catalog: &Catalog) {
-        if ahead.is_some() && self.ahead.is_none() {
-            tracing::error!(
-                worker = self.holder.name,
-                "the catalog is older than this worker's files"
-            );
-            catalog.withdraw_proof();
-        }
-        self.ahead = ahead;
+        self.serves() && self.ahead.is_none() && self.replica_failed_at.is_none()
     }
 
     /// Whether its worker may be shown as having joined. A backup made from then on names it as a replica.

@@ -1,12 +1,13 @@
 //! The last commit id, in the coordinator's own folder.
 //!
-//! A coordinator that has been the only one has every confirmed commit there. So it can tell a stale
-//! catalog by itself, and starts with any workers.
+//! It shows a catalog that has gone back behind what this coordinator has seen. It proves none
+//! current, since another coordinator may have stood in.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
@@ -18,7 +19,7 @@ use pivotwell_replication::{Epochs, LocalRecord};
 const NAME: &str = "stamp";
 /// Linux draws it at each boot. A disk is rolled back while its machine is down.
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
-/// Ends the line, once the catalog has had two coordinators at a time.
+/// Ends the line, once the catalog has had two coordinators at a time, or a standby.
 const SHARED: &str = "shared";
 
 pub(super) struct LocalRecordFile {
@@ -27,6 +28,7 @@ pub(super) struct LocalRecordFile {
     cluster: String,
     boot: String,
     line: Mutex<Option<Line>>,
+    is_shared: AtomicBool,
     /// Held while the file is written, so that readers of `line` do not wait for the disk.
     writing: Mutex<()>,
 }
@@ -42,8 +44,18 @@ impl LocalRecordFile {
     pub fn open(dir: &Path, catalog: Catalog) -> Result<Self> {
         let (path, cluster) = (dir.join(NAME), catalog.cluster_id()?);
         let boot = std::fs::read_to_string(BOOT_ID).unwrap_or("unknown".into()).trim().to_owned();
-        let line = Mutex::new(Line::read(&path, &cluster, &boot));
-        Ok(Self { catalog, path, cluster, boot, line, writing: Mutex::default() })
+        let line = Line::read(&path, &cluster, &boot);
+        let (is_shared, line) = (line.is_some_and(|it| it.is_shared).into(), Mutex::new(line));
+        Ok(Self { catalog, path, cluster, boot, line, is_shared, writing: Mutex::default() })
+    }
+
+    /// Whether it has ever seen another coordinator, or a standby for which one could be started.
+    pub fn is_shared(&self) -> bool {
+        self.is_shared.load(Relaxed) || self.catalog.is_shared()
+    }
+
+    pub fn note_standby(&self) {
+        self.is_shared.store(true, Relaxed);
     }
 
     /// It must be taken before the `epochs` that it is [compared with](Self::compare) are read.
@@ -53,10 +65,9 @@ impl LocalRecordFile {
 
     pub fn compare(&self, commit: Option<CommitId>, epochs: &Epochs) -> LocalRecord {
         match *self.line.lock() {
-            _ if commit.is_some_and(|it| !epochs.know(it)) => LocalRecord::Ahead,
-            Some(line) if line.is_suspect => LocalRecord::Suspect,
-            Some(line) if !line.is_shared && !self.catalog.is_shared() => LocalRecord::Complete,
-            _ => LocalRecord::Partial,
+            _ if commit.is_some_and(|it| LocalRecord::is_ahead(it, epochs)) => LocalRecord::Ahead,
+            Some(line) if !line.is_suspect => LocalRecord::Intact,
+            _ => LocalRecord::Lost,
         }
     }
 
@@ -86,7 +97,7 @@ impl LocalRecordFile {
                 .map(|it| it.commit)
                 .filter(|it| it.revision >= commit.revision)
                 .unwrap_or(commit),
-            is_shared: old.is_some_and(|it| it.is_shared) || self.catalog.is_shared(),
+            is_shared: self.is_shared(),
             is_suspect: false,
         };
         (old != Some(new)).then_some(new)

@@ -20,7 +20,7 @@ use pivotwell_protocol::{
     SqlState, Urgency,
 };
 use pivotwell_replication::{
-    DiskState, Epochs, Fate, FileState, Plan, Presence, ReplicaSet, Survey, Transfer,
+    DiskState, Epochs, Fate, FileState, LocalRecord, Plan, Presence, ReplicaSet, Survey, Transfer,
 };
 
 use super::Storage;
@@ -102,14 +102,13 @@ impl Storage {
         let preparing = self.blocking(move |storage| {
             let members = storage.record_disks()?;
             storage.list_open_writes()?;
-            Ok((members, storage.prepare_round(keeper)?))
+            Ok((members, storage.prepare_round(keeper)?, storage.0.catalog.manifests()?))
         });
-        let (members, revision) = preparing.await?;
+        let (members, revision, manifests) = preparing.await?;
         let underway = self.0.underway.lock().clone();
-        let request = FileRequest::Inventory { fence: keeper };
         let asking =
             members.iter().filter(|(_, member)| member.live).map(async |(&disk, member)| {
-                (disk, self.ask_in_round(&member.holder, request.clone()).await)
+                (disk, self.take_inventory(&member.holder, keeper, &manifests).await)
             });
         let (mut inventories, mut unreadable, mut unanswered) =
             <(BTreeMap<_, _>, BTreeSet<_>, BTreeSet<_>)>::default();
@@ -135,7 +134,7 @@ impl Storage {
         let Errands { commit, calls, transfers, more } =
             self.blocking(|it| it.decide(asked)).await?;
         let cost = began.elapsed();
-        if !calls.is_empty() {
+        if !calls.is_empty() && self.rules_out_a_second_primary().await {
             // No disk hears of a commit, or deletes a file on its strength, before a quorum has it.
             let set = self.replica_set().await?;
             let replicating = async |commit| {
@@ -155,6 +154,28 @@ impl Storage {
             self.0.round_wanted.notify_one();
         }
         Ok(cost)
+    }
+
+    /// The disk first takes back those of the catalog's files that another catalog had it set aside.
+    async fn take_inventory(
+        &self,
+        holder: &Holder,
+        fence: bool,
+        manifests: &Manifests,
+    ) -> Option<Result<FileReply>> {
+        let ask = || self.ask_in_round(holder, FileRequest::Inventory { fence });
+        let answer = ask().await;
+        if let Some(Ok(FileReply::Inventory(Inventory { set_aside, .. }))) = &answer
+            && !set_aside.is_empty()
+        {
+            let named = manifests.tables.values().flat_map(|it| it.entries()).map(|it| it.id);
+            let wanted = named.filter(|id| set_aside.contains(id)).collect_vec();
+            if !wanted.is_empty() {
+                self.ask_in_round(holder, FileRequest::TakeBack(wanted)).await;
+                return ask().await;
+            }
+        }
+        answer
     }
 
     /// `None` if the disk is slow to answer while another has come or gone, or waits to join. So one
@@ -194,7 +215,9 @@ impl Storage {
         let manifests = catalog.manifests()?;
         self.note_answers(&mut asked, &epochs);
         let set = catalog.replica_set()?;
-        if self.worker_ahead().is_some() || recorded.is_some_and(|it| !epochs.know(it)) {
+        if self.worker_ahead().is_some()
+            || recorded.is_some_and(|it| LocalRecord::is_ahead(it, &epochs))
+        {
             self.note_reconciled(&asked, &manifests, &set);
             return Ok(Errands::default());
         }
@@ -231,7 +254,6 @@ impl Storage {
                 let same_run = asked.members.get(disk).is_some_and(|it| it.run == member.run);
                 let Some(inventory) = asked.inventories.get(disk).filter(|_| same_run) else {
                     member.missed_since.get_or_insert_with(Instant::now);
-                    member.ahead.take_if(|commit| epochs.know(*commit));
                     let before = asked.members.get(disk);
                     let stayed = before.is_some_and(|it| it.live && it.changes == member.changes);
                     let missed = asked.unreadable.contains(disk) || asked.unanswered.contains(disk);
@@ -248,7 +270,6 @@ impl Storage {
                     }
                     continue;
                 };
-                member.note_ahead(epochs.first_unknown(&inventory.replica), &self.0.catalog);
                 disk_registry.version += u64::from(member.has_failed());
                 // A record that was sent meanwhile has brought a later answer.
                 if member.replica == asked.members[disk].replica {
@@ -259,6 +280,8 @@ impl Storage {
             let current =
                 |disk: &DiskId| asked.members[disk].run == disk_registry.members[disk].run;
             asked.inventories.retain(|disk, _| current(disk));
+            let answers = |disk| asked.inventories.get(&disk).map(|it| &it.replica);
+            disk_registry.compare(answers, epochs, &self.0.catalog);
             asked.members = disk_registry.members.clone();
         });
     }
@@ -461,7 +484,9 @@ impl Errands {
         let commit = epochs.last_commit();
         let calls = asked.inventories.iter().map(|(&disk, inventory)| {
             let (holder, known) = (asked.members[&disk].holder.clone(), &inventory.replica);
-            let is_behind = known.last_commit < commit || known.is_suspect();
+            let is_behind = known.last_commit < commit
+                || known.is_suspect()
+                || known.was_away && commit.is_some();
             let (delete, set_aside) = Default::default();
             (disk, Call { holder, inventory: inventory.serial, is_behind, delete, set_aside })
         });

@@ -13,7 +13,7 @@ use pivotwell_transport::monitoring::OPEN_METRICS;
 use serde_json::{Value, json};
 
 use super::problem::Reply;
-use super::visitor::Visitor;
+use super::visitor::UnprovenVisitor;
 use super::{Site, VERSION};
 
 /// A scheduler that has not stepped for this long is stuck.
@@ -65,7 +65,10 @@ pub async fn metrics(State(site): State<Site>) -> Reply<impl IntoResponse> {
 }
 
 /// What the top of every page of the console shows.
-pub async fn overview(State(site): State<Site>, Visitor(identity): Visitor) -> Reply<Json<Value>> {
+pub async fn overview(
+    State(site): State<Site>,
+    UnprovenVisitor(identity): UnprovenVisitor,
+) -> Reply<Json<Value>> {
     let counting = site.blocking(|site| {
         Ok([WorkerState::Active, WorkerState::Silent].map(|it| workers_in(site, it)))
     });

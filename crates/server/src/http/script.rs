@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
 use super::problem::{Problem, Reply};
-use super::visitor::Visitor;
+use super::visitor::UnprovenVisitor;
 use super::{Connection, MAX_SCRIPT_BYTES, Site};
 use pivotwell_coordinator::memory::{Held, Meter};
 use pivotwell_coordinator::pg_types::{as_text, postgres_type};
@@ -61,7 +61,7 @@ struct Events {
 
 pub async fn run(
     State(site): State<Site>,
-    Visitor(identity): Visitor,
+    UnprovenVisitor(identity): UnprovenVisitor,
     Extension(Connection { scripts, .. }): Extension<Connection>,
     request: Request,
 ) -> Reply<Response> {
