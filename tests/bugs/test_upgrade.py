@@ -206,19 +206,33 @@ def test_s50_a_backup_from_before_an_upgrade_catches_up_with_later_changes(tmp_p
             as_user(cluster, "ada", "SELECT * FROM v")
 
 
-def test_s50_without_users_each_start_asks_for_a_new_backup_until_there_is_one(tmp_path):
-    def warnings() -> int:
-        cluster.start()
-        cluster.stop()
-        logs = (cluster.folder / "logs").glob("coordinator*")
-        return sum(log.read_text().count("make a new backup") for log in logs)
-
+def test_s50_so_does_one_without_users_until_a_newer_one_lets_users_be_made(tmp_path):
     with earlier(tmp_path, "sqlite") as cluster:
-        for table in "users", "grants", "secrets":
-            in_catalog(cluster, f"DELETE FROM {table}")
-        assert [warnings(), warnings()] == [1, 2]
-        back_up(cluster)
-        assert warnings() == 2
+        for file in cluster.catalog, tmp_path / "old.db":
+            with contextlib.closing(sqlite3.connect(file)) as catalog:
+                catalog.executescript("DELETE FROM users; DELETE FROM grants; DELETE FROM secrets")
+        cluster.start()
+        as_user(cluster, "root", "CREATE VIEW later AS SELECT 2")
+        lose_catalog(cluster, tmp_path / "old.db")
+        assert as_user(cluster, "root", RECOVER) == []
+        assert as_user(cluster, "root", "SELECT * FROM later") == [(2,)]
+        create = "CREATE USER root SUPERUSER PASSWORD 'root'"
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="a new backup"):
+            as_user(cluster, "root", create)
+        backup = back_up(cluster)
+        as_user(cluster, "root", create)
+        lose_catalog(cluster, backup)
+        assert as_user(cluster, "root", RECOVER) == []
+
+
+def test_s50_so_does_one_whose_cluster_was_given_a_random_key(tmp_path):
+    with earlier(tmp_path, "sqlite") as cluster:
+        in_catalog(cluster, "INSERT INTO secrets VALUES ('archive', randomblob(32))")
+        cluster.start()
+        as_user(cluster, "root", "CREATE VIEW later AS SELECT 2")
+        lose_catalog(cluster, tmp_path / "old.db")
+        assert as_user(cluster, "root", RECOVER) == []
+        assert as_user(cluster, "root", "SELECT * FROM later") == [(2,)]
 
 
 @on_each_catalog

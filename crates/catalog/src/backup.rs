@@ -22,7 +22,7 @@ use crate::home::uproot;
 use crate::late_commits::{is_confirmed, request};
 use crate::manifests::{REVISION, begin_backup, check_kept, end_backup, last_backup};
 use crate::ownership::LEASE;
-use crate::replica_records::{BACKUPS_LACK_KEY, make_key};
+use crate::replica_keys::{BACKUPS_LACK_KEY, make_key};
 use crate::{Catalog, Database, Durability, Row, Transaction, Value, migrations, values};
 
 /// SQLite's, and where its header counts the file's pages.
@@ -126,7 +126,8 @@ fn running_coordinator(db: &Transaction) -> Result<Option<String>> {
 impl Catalog {
     /// Whether all its backups are from before an upgrade, and could not be recovered from.
     pub fn needs_new_backup(&self) -> Result<bool> {
-        self.database().read(|db| Ok(db.counter(BACKUPS_LACK_KEY)? > 0))
+        let has_users = !self.users()?.is_empty();
+        self.database().read(|db| Ok(has_users && db.counter(BACKUPS_LACK_KEY)? > 0))
     }
 }
 

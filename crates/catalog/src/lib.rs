@@ -22,6 +22,7 @@ mod migrations;
 mod ownership;
 mod passes;
 mod recorder;
+mod replica_keys;
 mod replica_records;
 mod replica_set;
 mod reset_at_start;

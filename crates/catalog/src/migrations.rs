@@ -41,6 +41,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("first-catalog-replicas"),
     migration!("unsettled"),
     migration!("given-up-commits"),
+    migration!("keyless-backups"),
 ];
 
 /// Rises with every change of the layout.

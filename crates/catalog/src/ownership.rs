@@ -193,7 +193,7 @@ impl Catalog {
                 "INSERT INTO cluster SELECT $1 WHERE NOT EXISTS (SELECT 1 FROM cluster)",
                 &values![uuid::Uuid::new_v4().to_string()],
             )?;
-            crate::replica_records::make_key(db)?;
+            crate::replica_keys::make_key(db)?;
             Ok(db.value("SELECT id FROM cluster", &[])?.unwrap_or_default())
         })
     }

@@ -5,15 +5,13 @@
 //! brought back like any other change, a commit writes nothing more to the database, and a record
 //! also fits any later moment than the one that it was made for.
 //!
-//! Records are encrypted with a key that only the catalog has, and so each copy and backup of it.
+//! Records are [encrypted](crate::replica_keys).
 //! They leave out the history of queries, and the samples of tables, which decide no answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use pivotwell_protocol::{EpochId, Error, RecordSpan, ReplicaMark, Result, SqlState};
 use pivotwell_replication::{Epoch, Epochs, History, LEAP, Standing};
-use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use ring::hmac;
 use serde::{Deserialize, Serialize};
 
 use crate::backup::insert;
@@ -21,12 +19,10 @@ use crate::giving_up::{note_forced, read_history};
 use crate::history::forget_running_queries;
 use crate::manifests::{REVISION, add_epochs, read_epochs};
 use crate::migrations::LAYOUT;
+use crate::replica_keys::Keys;
 use crate::statistics::without_sample;
 use crate::{Catalog, Durability, Row, Transaction, replica_set, values};
 
-const KEY: &str = "archive";
-/// A counter that is there from an upgrade until the next backup.
-pub(crate) const BACKUPS_LACK_KEY: &str = "backups lack the key";
 const LINEAGE: &str = "lineage";
 pub(crate) const RECOVERIES: &str = "recoveries";
 const GIVEN_UP: &str = "given_up_commits";
@@ -99,29 +95,25 @@ impl Catalog {
     /// The record that brings a replica from `head` up to now. It is a snapshot if no other fits.
     /// Fails if the replica has a commit that this catalog lacks, since it must then stay as it is.
     pub fn replica_record(&self, head: Option<ReplicaMark>) -> Result<ReplicaRecord> {
-        let (key, changes, epochs) = self.database().read(|db| {
+        let (keys, changes, epochs) = self.database().read(|db| {
             let epochs = read_epochs(db)?;
-            Ok((key(db)?, Changes::read(db, &epochs, head)?, epochs))
+            Ok((Keys::read(db)?, Changes::read(db, &epochs, head)?, epochs))
         })?;
         let encoded = postcard::to_stdvec(&changes).map_err(Error::internal)?;
-        let mut sealed = zstd::bulk::compress(&encoded, 1).map_err(Error::internal)?;
-        let nonce: [u8; NONCE_LEN] = rand::random();
-        key.seal_in_place_append_tag(
-            Nonce::assume_unique_for_key(nonce),
-            Aad::empty(),
-            &mut sealed,
-        )
-        .map_err(Error::internal)?;
-        let bytes = [&(sealed.len() as u64).to_le_bytes()[..], &nonce, &sealed].concat();
+        let packed = zstd::bulk::compress(&encoded, 1).map_err(Error::internal)?;
+        let bytes = keys.seal(packed, changes.span.since == 0)?;
         Ok(ReplicaRecord { span: changes.span, epochs, bytes })
     }
 
     /// `replica` is the bytes of its records.
-    pub fn open_replica(&self, mut replica: Vec<u8>) -> Result<ReplicaContents> {
-        let (key, mut rest) = (self.database().read(key)?, &mut replica[..]);
-        let mut all = open_next(&key, &mut rest).filter(|first| first.span.since == 0);
+    pub fn open_replica(&self, replica: Vec<u8>) -> Result<ReplicaContents> {
+        let (mut keys, mut rest) = (self.database().read(Keys::read)?, &replica[..]);
+        let mut open_next = |rest: &mut &[u8]| {
+            postcard::from_bytes::<Changes>(&zstd::decode_all(&*keys.open_next(rest)?).ok()?).ok()
+        };
+        let mut all = open_next(&mut rest).filter(|first| first.span.since == 0);
         while !rest.is_empty() {
-            all = all.zip(open_next(&key, &mut rest)).and_then(|(all, next)| all.followed_by(next));
+            all = all.zip(open_next(&mut rest)).and_then(|(all, next)| all.followed_by(next));
             all.as_ref().ok_or_else(unreadable)?;
         }
         let all = all.ok_or_else(unreadable)?;
@@ -342,44 +334,6 @@ fn read_manifests(db: &Transaction, since: u64) -> Result<(Keyed<i64>, Files)> {
         files.insert(table, Keyed { changed, left: left.transpose()? });
     }
     Ok((Keyed { changed, left: Some(purged.into_keys().collect()) }, files))
-}
-
-/// Takes the first record off `records`. `None` if it is damaged, or has another key.
-fn open_next(key: &LessSafeKey, records: &mut &mut [u8]) -> Option<Changes> {
-    let length = u64::from_le_bytes((&*records.split_off_mut(..8)?).try_into().ok()?);
-    let nonce = Nonce::try_assume_unique_for_key(records.split_off_mut(..NONCE_LEN)?).ok()?;
-    let sealed = records.split_off_mut(..usize::try_from(length).ok()?)?;
-    let packed = key.open_in_place(nonce, Aad::empty(), sealed).ok()?;
-    postcard::from_bytes(&zstd::decode_all(&*packed).ok()?).ok()
-}
-
-/// Unless the catalog has one.
-///
-/// The backups of a version that kept no replicas have no key. If they have users, they share the
-/// users' secret with the catalog, so a key that is derived from it serves them too.
-pub(crate) fn make_key(db: &Transaction) -> Result<()> {
-    let secret = db.value::<Vec<u8>>("SELECT value FROM secrets WHERE name = 'decoy'", &[])?;
-    let key = match &secret {
-        // The secret is the message. As a key it signs any name that a stranger logs in with.
-        Some(secret) => {
-            hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, KEY.as_bytes()), secret).as_ref().to_vec()
-        }
-        None => rand::random::<[u8; 32]>().to_vec(),
-    };
-    let sql = "INSERT INTO secrets VALUES ($1, $2) ON CONFLICT DO NOTHING";
-    if db.execute(sql, &values![KEY, key])? == 0 {
-        return Ok(());
-    }
-    if secret.is_none() && db.value::<u64>("SELECT count(*) FROM backups", &[])? > Some(0) {
-        db.advance(BACKUPS_LACK_KEY, 1)?;
-    }
-    begin_lineage(db)
-}
-
-fn key(db: &Transaction) -> Result<LessSafeKey> {
-    let key = db.value::<Vec<u8>>("SELECT value FROM secrets WHERE name = $1", &values![KEY])?;
-    let key = UnboundKey::new(&CHACHA20_POLY1305, &key.unwrap_or_default());
-    key.map(LessSafeKey::new).map_err(Error::internal)
 }
 
 /// From now on no record fits a replica from before: each is given a new snapshot.

@@ -435,6 +435,7 @@ pub(crate) fn save(db: &Transaction, before: &Users, after: &Users) -> Result<()
         db.execute_each(sql, settings.map(|((id, name), value)| values![id, name, value]))?;
     }
     if before.decoy_key != after.decoy_key {
+        crate::replica_keys::require_a_backup_with_the_key(db)?;
         db.execute("INSERT INTO secrets VALUES ('decoy', $1)", &values![after.decoy_key])?;
     }
     Ok(())
