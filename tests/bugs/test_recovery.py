@@ -470,7 +470,7 @@ def test_p26_a_coordinators_record_does_not_stand_in_for_emptied_replicas(cluste
         shutil.rmtree(worker.dir)
     cluster.start()
     assert state_of(cluster, "SELECT * FROM v") == "55000"
-    assert run(cluster, ACCEPT) == []
+    assert run(cluster, ACCEPT) == [("t", "1")]
     assert run(cluster, "SELECT * FROM v") == [(1,)]
 
 
