@@ -7,7 +7,6 @@ import os
 import shutil
 import signal
 import subprocess
-import time
 from pathlib import Path
 
 import psycopg
@@ -16,7 +15,6 @@ import pytest
 from harness import disks, namespaces, paths, web
 from harness.cluster import Cluster, Node, wait_until
 from harness.postgres import Postgres
-from tests.bugs import on_each_catalog
 from tests.bugs.test_catalog import kill_all, snapshot, state_of
 from tests.bugs.test_failover import ask, await_service
 from tests.bugs.test_recovery import (
@@ -32,7 +30,7 @@ from tests.bugs.test_recovery import (
 )
 from tests.bugs.test_storage import error_of, run
 from tests.checker import network
-from tests.test_catalog_quorum import SOON, await_replicas, kill, replicas, roll_back_in_place
+from tests.test_catalog_quorum import SOON, await_replicas, kill, roll_back_in_place
 
 AHEAD = "ahead of the catalog"
 VIEW = "SELECT * FROM v"
@@ -263,7 +261,7 @@ def test_n2_a_catalog_that_is_rolled_back_in_place_waits_for_the_workers(tmp_pat
 
 
 def test_n3_a_disk_that_a_snapshot_rolled_back_does_not_vouch(tmp_path):
-    """The worker goes on with a copy, so that its first folder keeps its times, as in a snapshot."""
+    """The worker goes on with a copy, so its first folder keeps its times, as in a snapshot."""
     with started(tmp_path, workers=3, catalog="sqlite") as cluster:
         missed, rolled_back, told = cluster.workers
         run(cluster, "CREATE VIEW v AS SELECT 1")
