@@ -12,9 +12,16 @@
 //! may only be paused, so the two follow Dekker's protocol. An export marks itself as `publishing`
 //! and then looks whether it still has its claim, before it touches any part. The next one takes the
 //! claim away and then looks for that mark, and goes on only if there is none, or the process is gone.
+//!
+//! Even so, a request that was given up may reach a bucket later, and a process that was replaced under its
+//! name may wake. So parts and `_SUCCESS` are only ever moved out of a staging folder, and their sources are
+//! deleted before they are. A late delete cannot be stopped that way. An export therefore marks itself as
+//! `deleting`, by the same protocol, and its successor gives its parts numbers that no other has used.
 
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -35,7 +42,12 @@ const STAGING: &str = "_staging-";
 /// claim is the staging folder's name.
 const BEGUN: &str = "begun";
 const PUBLISHING: &str = "publishing";
+const DELETING: &str = "deleting";
 const MOVES_AT_ONCE: usize = 32;
+/// Deletes that took so long may have been repeated after a timeout, with their first tries still under way.
+const SLOW_DELETES: Duration = Duration::from_secs(25);
+/// Where an export's numbers begin if a late delete could take `part-00000`. All have as many digits.
+const UNUSED_NUMBERS: Range<u64> = 100_000_000_000..900_000_000_000;
 
 /// What a name in a folder is to an export.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -132,6 +144,22 @@ pub struct Staging {
     name: String,
     /// Whether it must stay, since parts that were moved out of it could not be deleted.
     hides_parts: bool,
+    late_deletes: LateDeletes,
+}
+
+/// The names that a delete may yet reach.
+enum LateDeletes {
+    Of(Vec<String>),
+    OfAnyPart,
+}
+
+impl LateDeletes {
+    fn first_safe_number(&self, extension: &str) -> u64 {
+        match self {
+            Self::Of(parts) if !parts.iter().any(|part| part.ends_with(extension)) => 0,
+            _ => rand::random_range(UNUSED_NUMBERS),
+        }
+    }
 }
 
 struct Leftovers {
@@ -154,11 +182,16 @@ impl Tables {
         let owner =
             Owner { cluster: crc32fast::hash(cluster.as_bytes()), coordinator, query: query.0 };
         let (name, catalog) = (owner.new_folder(), self.0.catalog.clone());
-        let staging = Staging { folder, owner, catalog, name, hides_parts: false };
+        let late_deletes = LateDeletes::Of(Vec::new());
+        let mut staging =
+            Staging { folder, owner, catalog, name, hides_parts: false, late_deletes };
         // The first look keeps a staging folder from hiding another's parts, even for a moment.
         staging.leftovers().await?;
         match staging.begin().and_then(|()| staging.clear()).await {
-            Ok(()) => Ok(staging),
+            Ok(late_deletes) => {
+                staging.late_deletes = late_deletes;
+                Ok(staging)
+            }
             Err(error) => {
                 staging.abandon().await;
                 Err(error)
@@ -171,7 +204,7 @@ impl Outlet {
     /// A file of that name is replaced when this one is published.
     pub fn draft(&self) -> Result<Box<dyn Draft>> {
         Ok(match self {
-            Self::Local(path) => Box::new(LocalDraft::new(path.clone()).map_err(to_error)?),
+            Self::Local(path) => Box::new(LocalDraft::replacing(path.clone()).map_err(to_error)?),
             Self::Bucket(object) => {
                 Box::new(Upload::replacing(object.clone(), tokio::runtime::Handle::current()))
             }
@@ -254,6 +287,15 @@ impl Outlet {
         }
     }
 
+    /// Deletes all of a staging folder that a late request could move out. A disk has no late requests.
+    async fn remove_sources(&self) -> Result<()> {
+        let Self::Bucket(_) = self else { return Ok(()) };
+        let mut names = self.names(|_| false).await?;
+        names.retain(|name| name != PUBLISHING && name != DELETING);
+        let sources = names.iter().map(|name| self.child(name)).collect_vec();
+        to_the_end(sources.iter().map(Self::remove_file).collect()).await
+    }
+
     /// With all that is in it. It need not exist.
     async fn remove_folder(&self) -> Result<()> {
         match self {
@@ -308,9 +350,9 @@ impl Staging {
     }
 
     /// Leaves nothing in the folder but this staging folder.
-    async fn clear(&self) -> Result<()> {
+    async fn clear(&self) -> Result<LateDeletes> {
         let mut exports = Vec::new();
-        let mut has_published = false;
+        let (mut has_published, mut is_deleting) = (false, false);
         for (name, fate) in self.leftovers().await?.exports {
             let is_publishing =
                 async |export: &Outlet| match export.child(PUBLISHING).exists().await? {
@@ -321,20 +363,23 @@ impl Staging {
             is_publishing(&self.folder.child(&name)).await?;
             let export = self.revoke(&name).await?;
             has_published |= is_publishing(&export).await?;
+            is_deleting |= export.child(DELETING).exists().await?;
+            export.remove_sources().await?;
             exports.push(export);
         }
         if exports.is_empty() {
-            return Ok(());
+            return Ok(LateDeletes::Of(Vec::new()));
         }
         let Leftovers { parts, .. } = self.leftovers().await?;
         if let Some(part) = parts.first() {
             has_published.then_some(()).ok_or_else(|| self.not_empty(part))?;
-            self.mark_publishing().await?;
+            self.mark(PUBLISHING).and_then(|()| self.mark(DELETING)).await?;
             let parts: Vec<_> = parts.iter().map(|name| self.folder.child(name)).collect();
             self.remove_parts(&parts).await?;
             self.outlet().child(PUBLISHING).remove_file().await?;
         }
-        to_the_end(exports.iter().map(Outlet::remove_folder).collect()).await
+        to_the_end(exports.iter().map(Outlet::remove_folder).collect()).await?;
+        Ok(if is_deleting { LateDeletes::OfAnyPart } else { LateDeletes::Of(parts) })
     }
 
     /// Takes away the claim of the export with this staging folder, and says where that is now.
@@ -349,10 +394,10 @@ impl Staging {
         }
     }
 
-    /// From here on no other export clears this one away while its process lives.
-    async fn mark_publishing(&self) -> Result<()> {
+    /// If this succeeds, whoever clears this export away will find the `mark`.
+    async fn mark(&self, mark: &str) -> Result<()> {
         let (outlet, claim) = (self.outlet(), self.claim());
-        let marked = outlet.child(PUBLISHING).touch().await;
+        let marked = outlet.child(mark).touch().await;
         if claim.exists().await? {
             return marked;
         }
@@ -391,29 +436,52 @@ impl Staging {
         extension: &str,
         may_succeed: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
-        self.mark_publishing().await?;
+        self.mark(PUBLISHING).await?;
         let part = |number| self.folder.child(&format!("part-{number:05}.{extension}"));
-        let parts: Vec<_> = (0..files.len()).map(part).collect();
+        let numbers = self.late_deletes.first_safe_number(extension)..;
+        let parts: Vec<_> = numbers.take(files.len()).map(part).collect();
         let moves = files.iter().zip(&parts).map(|(file, part)| self.bring_out(&file.file, part));
-        let (moves, success) = (moves.collect(), self.folder.child(SUCCESS));
-        let error = match to_the_end(moves)
-            .and_then(|()| self.folder.sync())
-            .await
-            .and_then(|()| may_succeed())
-        {
-            Err(error) => error,
-            Ok(()) => {
-                let Err(error) = success.touch().await else { return Ok(()) };
-                // It may have been written all the same, and must then have all its parts.
-                if success.remove_file().and_then(|()| self.folder.sync()).await.is_err() {
-                    self.hides_parts = true;
-                    return Err(outcome_unknown(&self.folder.location(), &error));
-                }
-                error
-            }
+        let moved = to_the_end(moves.collect()).and_then(|()| self.folder.sync()).await;
+        let (error, may_have_succeeded) = match moved.and_then(|()| may_succeed()) {
+            Err(error) => (error, false),
+            Ok(()) => match self.succeed().await {
+                Ok(()) => return Ok(()),
+                Err(error) => (error, true),
+            },
         };
-        self.hides_parts = self.remove_parts(&parts).await.is_err();
-        Err(error)
+        self.hides_parts = true;
+        match self.call_off(may_have_succeeded).await {
+            Ok(began) => {
+                self.hides_parts =
+                    self.remove_parts(&parts).await.is_err() || began.elapsed() > SLOW_DELETES;
+                Err(error)
+            }
+            // `_SUCCESS` may be there all the same, and must then have all its parts.
+            Err(_) if may_have_succeeded => Err(outcome_unknown(&self.folder.location(), &error)),
+            Err(_) => Err(error),
+        }
+    }
+
+    /// Makes `_SUCCESS` of the claim, so that it cannot appear once that is taken away.
+    async fn succeed(&self) -> Result<()> {
+        let source = self.outlet().child(BEGUN);
+        if matches!(source, Outlet::Local(_)) {
+            source.touch().await?;
+        }
+        let empty = File { location: source.location(), ..File::default() };
+        self.bring_out(&empty, &self.folder.child(SUCCESS)).await?;
+        self.folder.sync().await
+    }
+
+    /// Leaves the folder without `_SUCCESS`, and with no way to gain a part. Says when it began to delete.
+    async fn call_off(&self, may_have_succeeded: bool) -> Result<Instant> {
+        self.mark(DELETING).await?;
+        let began = Instant::now();
+        self.outlet().remove_sources().await?;
+        if may_have_succeeded {
+            self.remove_parts(&[self.folder.child(SUCCESS)]).await?;
+        }
+        Ok(began)
     }
 
     async fn bring_out(&self, file: &File, part: &Outlet) -> Result<()> {
@@ -446,7 +514,7 @@ impl Staging {
         let outlet = self.outlet();
         // This takes no listing, which may be what has failed.
         let _ = to_the_end(
-            [BEGUN, PUBLISHING]
+            [BEGUN, PUBLISHING, DELETING]
                 .map(|it| outlet.child(it))
                 .iter()
                 .map(Outlet::remove_file)
