@@ -11,6 +11,7 @@ import re
 
 import psycopg
 import pytest
+from psycopg.types.string import TextLoader
 from pyarrow import flight
 
 from harness import flight as flights
@@ -359,6 +360,24 @@ MASKED = {
     "r": ("named_struct('k', named_struct('k', '1'))", "named_struct('k', named_struct('k', 'x'))"),
     "m": ("map(['k'], [1])", "map(['k', 'z'], [8, 9])"),
 }
+#: These wait, or answer differently each time. The last yields a hash table's order.
+VARYING = "sleep|rand|distinct_items"
+#: In each, `f` is a function and `x` a masked column.
+CALLS = ["{f}({x})", "{f}({x}, {x})"]
+MIXED_CALLS = [
+    "{f}(n, l)", "{f}(l, n)", "{f}('a', n)", "{f}(t, 400)", "{f}('a', t)", "{f}('day', s)",
+    "{f}(d, 1)", "{f}(j, 'k')", "{f}(w, 'k')", "{f}(r, 'k')", "{f}(m, 'k')", "{f}(s, 'YYYY')",
+    "{f}(t, t, t)", "{f}(l, 1, 2)", "{f}(s, s, v)", "{f}(w, e -> e::int > 0)",
+]  # fmt: skip
+OTHER_USES = [
+    *(f"SELECT {{x}}::{to} FROM masked" for to in ["text", "int", "int[]", "numeric", "date"]),
+    *(f"SELECT {{x}} {op} {{x}} FROM masked" for op in [*"+-*/%=<~", "||", "@>", "OR", "LIKE"]),
+    *(f"SELECT {it} FROM masked" for it in ["-{x}", "{x}[1]", "{x}['k']", "({x}).k.k", "({x}).*"]),
+    "SELECT {x}, count(*) FROM masked GROUP BY 1",
+    "SELECT id, rank() OVER (ORDER BY {x}), count(*) OVER (PARTITION BY {x}) FROM masked",
+    "SELECT p.id, q.id FROM masked p JOIN masked q ON p.{x} IS NOT DISTINCT FROM q.{x}",
+    "SELECT id FROM masked WHERE {x}['k'] IS NOT NULL",
+]
 
 
 def masked_worlds(cluster: Cluster):
@@ -378,6 +397,28 @@ def masked_worlds(cluster: Cluster):
                 CREATE OR REPLACE TABLE kinds AS SELECT * FROM secrets LIMIT 0;
                 GRANT SELECT ON masked, kinds TO ada""")
             yield
+
+
+@pytest.mark.parametrize("part", range(8))
+def test_no_function_reads_a_masked_value(cluster, part):
+    with cluster.connect(user="ada", password="ada") as ada:
+        for own in "date", "timestamp", "timestamptz":  # Python has no years before 1.
+            ada.adapters.register_loader(own, TextLoader)
+        listed = f"SELECT DISTINCT proname FROM pg_proc WHERE proname !~ '{VARYING}' ORDER BY 1"
+        functions = [name for (name,) in ada.execute(listed)][part::8]
+        forms = [call.replace("{x}", x) for call in CALLS for x in MASKED] + MIXED_CALLS
+        asked = [f"SELECT {form.format(f=f)} FROM masked" for f in functions for form in forms]
+        asked += [use.format(x=x) for use in OTHER_USES[part::8] for x in MASKED]
+        worlds = []
+        for _ in masked_worlds(cluster):
+            # Most calls have wrong types, which a table tells sooner than the view.
+            tried = {sql: seen(ada, sql.replace("masked", "kinds")) for sql in asked}
+            asked = [sql for sql in asked if not tried[sql].startswith("['42")]
+            worlds.append({sql: seen(ada, sql) for sql in asked})
+    assert [
+        (sql, it, worlds[0][sql]) for sql, it in worlds[1].items() if it != worlds[0][sql]
+    ] == []
+    assert len(asked) > len(functions)
 
 
 def buffers_over_flight(cluster: Cluster, sql: str) -> list[bytes]:
