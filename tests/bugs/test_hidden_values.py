@@ -41,6 +41,7 @@ ZIP = pa.struct([pa.field("zip", pa.int32(), nullable=False)])
 PLACES = [None, {"zip": 7}, None, {"zip": 8}]
 REQUIRED_FIELDS = {
     "(c).zip": pa.array(PLACES, ZIP),
+    "c.zip": pa.array([it and {**it, "untyped": None} for it in PLACES]),
     "c.site.zip": pa.array(
         [it and {"site": it} for it in PLACES], pa.struct([pa.field("site", ZIP, nullable=False)])
     ),

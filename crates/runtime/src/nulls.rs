@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StructArray, UInt32Array, make_array};
-use arrow::compute::take;
+use arrow::compute::{is_null, nullif, take};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::error::ArrowError;
 
@@ -36,8 +36,15 @@ pub fn blanked(values: &ArrayRef) -> Result<ArrayRef, ArrowError> {
 pub fn with_nulls_in_fields(values: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     match values.data_type() {
         DataType::Struct(fields) => {
-            let (_, columns) = values.as_struct().flatten();
-            let columns = columns.iter().map(with_nulls_in_fields).collect::<Result<_, _>>()?;
+            let is_null = is_null(values)?;
+            let masked = |field: &ArrayRef| match field.data_type() {
+                // It is all NULL already, and can have no mask.
+                DataType::Null => Ok(field.clone()),
+                _ if values.null_count() == 0 => with_nulls_in_fields(field),
+                _ => with_nulls_in_fields(&nullif(field, &is_null)?),
+            };
+            let columns =
+                values.as_struct().columns().iter().map(masked).collect::<Result<_, _>>()?;
             let nulls = values.nulls().cloned();
             Ok(Arc::new(StructArray::try_new_with_length(
                 fields.clone(),
@@ -83,7 +90,6 @@ mod tests {
         RecordBatch, StringArray,
     };
     use arrow::buffer::OffsetBuffer;
-    use arrow::compute::nullif;
     use arrow::datatypes::Field;
     use arrow::ipc::writer::StreamWriter;
 
