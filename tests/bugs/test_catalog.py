@@ -558,3 +558,15 @@ def test_ops9_a_replica_whose_disk_is_forgotten_can_be_retired(tmp_path):
         assert state_of(cluster, "ALTER WORKER 'worker-9' RETIRE") == "42704"
         run(cluster, "ALTER WORKER 'worker-1' RETIRE")
         run(cluster, "DROP VIEW v")
+
+
+@pytest.mark.parametrize("role", ["worker", "coordinator"])
+def test_sto4_a_flipped_bit_in_the_last_commit_of_one_node_stops_nothing(cluster, role):
+    cluster.stop()
+    stamps = {"worker": cluster.workers[0].dir / "tables", "coordinator": cluster.coordinator.dir}
+    line = bytearray((stamp := stamps[role] / "stamp").read_bytes())
+    line[12] ^= 1
+    stamp.write_bytes(line)
+    cluster.start()
+    run(cluster, "INSERT INTO t VALUES (2)")
+    assert run(cluster, "SELECT sum(n) FROM t") == [(3,)]

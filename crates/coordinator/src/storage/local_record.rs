@@ -15,6 +15,7 @@ use pivotwell_catalog::Catalog;
 use pivotwell_formats::storage::dated;
 use pivotwell_protocol::{CommitId, EpochId, Result};
 use pivotwell_replication::{Epochs, LocalRecord};
+use xxhash_rust::xxh3::xxh3_64;
 
 const NAME: &str = "stamp";
 /// Linux draws it at each boot. A disk is rolled back while its machine is down.
@@ -110,7 +111,10 @@ impl LocalRecordFile {
         let (Self { cluster, boot, .. }, CommitId { revision, epoch }) = (self, commit);
         dated::write(&file, |now| {
             let written = now.as_micros();
-            format!("{revision:016x} {epoch} {cluster} {born} {boot:36} {written} {shared:6}\n")
+            let sum = checksum(commit, is_shared);
+            format!(
+                "{revision:016x} {epoch} {cluster} {born} {boot:36} {written} {sum} {shared:6}\n"
+            )
         })?;
         file.sync_data()
     }
@@ -126,8 +130,17 @@ impl Line {
         let is_in_place = words.next()? == birth(path) && words.next() == Some(boot);
         let written = words.next().and_then(|it| it.parse().ok()).map(Duration::from_micros);
         let is_suspect = !(is_in_place && written.is_some_and(|at| dated::is_untouched(&file, at)));
-        Some(Self { commit, is_shared: text.trim_end().ends_with(SHARED), is_suspect })
+        let is_shared = text.trim_end().ends_with(SHARED);
+        // Earlier versions wrote no checksum.
+        let is_whole =
+            words.next().is_none_or(|it| it == SHARED || it == checksum(commit, is_shared));
+        is_whole.then_some(Self { commit, is_shared, is_suspect })
     }
+}
+
+/// Of the words that are believed. Damage to any other only makes the line suspect.
+fn checksum(CommitId { revision, epoch }: CommitId, is_shared: bool) -> String {
+    format!("{:016x}", xxh3_64(format!("{revision} {epoch} {is_shared}").as_bytes()))
 }
 
 /// A copy of the file has another time of birth.
