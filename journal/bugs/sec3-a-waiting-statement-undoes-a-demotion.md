@@ -7,6 +7,7 @@
 **Cause.** Rights were checked before the wait, and a lone statement's never again.
 
 **Fix.** A commit names its author, whose rights are checked in the database's transaction, against the users as they are there. So is a retirement's.
+An export's is checked just before it is published.
 
 **Cost.** A write whose author is demoted while it runs now fails.
 

@@ -7,6 +7,7 @@ import pytest
 
 from harness.cluster import Cluster, wait_until
 from tests.bugs.test_security import started
+from tests.bugs.test_storage import small_cluster
 
 
 def log_in(cluster: Cluster, user: str, password: str | None = None) -> psycopg.Connection:
@@ -85,3 +86,20 @@ def test_led16_a_view_does_not_tell_its_reader_who_made_it(cluster):
     assert sorted(ada.execute("SELECT rolname FROM pg_roles")) == [("ada",), ("pivotwell",)]
     owner = "SELECT viewowner FROM pg_views WHERE viewname = 'v'"
     assert [it.execute(owner).fetchone() for it in [ada, root]] == [("pivotwell",), ("root",)]
+
+
+def test_sec3_an_export_is_not_published_after_a_demotion(tmp_path):
+    export = f"COPY (SELECT * FROM generate_series(1, 5)) TO '{tmp_path}/a.csv'"
+    began = "SELECT 1 FROM system.queries WHERE sql LIKE 'COPY%'"
+    demoted = "SELECT 1 FROM system.users WHERE NOT is_admin"
+    with ThreadPoolExecutor() as pool, small_cluster(tmp_path, workers=1) as cluster:
+        root = cluster.connect()
+        for name in "root", "ada":
+            root.execute(f"CREATE USER {name} SUPERUSER PASSWORD '{name}'")
+        cluster.workers[0].pause()
+        exporting = pool.submit(state_of, log_in(cluster, "ada"), export)
+        wait_until(lambda: root.execute(began).fetchall(), "the export")
+        pool.submit(state_of, log_in(cluster, "root"), "ALTER USER ada NOSUPERUSER")
+        wait_until(lambda: root.execute(demoted).fetchall(), "the demotion")
+        cluster.workers[0].resume()
+        assert (exporting.result(), (tmp_path / "a.csv").exists()) == ("42501", False)

@@ -16,7 +16,7 @@ use itertools::Itertools;
 use pivotwell_dialect::{raise, to_error};
 use pivotwell_formats::write::{Draft, Writer as FileWriter};
 use pivotwell_protocol::{
-    Error, File, FolderTarget, Result, Rows, SqlState, Target, Totals, WrittenFile,
+    Error, File, FolderTarget, Identity, Result, Rows, SqlState, Target, Totals, WrittenFile,
 };
 use pivotwell_runtime::batch::is_json;
 use pivotwell_runtime::numerics::Rounding;
@@ -77,6 +77,7 @@ struct Exporter {
     unwanted: CancellationToken,
     verdict: Verdict,
     proof: Option<Proof>,
+    author: Identity,
 }
 
 impl Session {
@@ -115,6 +116,7 @@ impl Session {
             unwanted,
             verdict: verdict.clone(),
             proof,
+            author: self.identity.clone(),
         };
         let mut running = std::pin::pin!(self.engine.threads.finish(exporter.run(rows, outlet)));
         let rows = match interrupt.guard(async { Ok((&mut running).await) }).await {
@@ -207,6 +209,7 @@ impl Exporter {
     async fn may_publish(&self) -> Result<()> {
         let Writer { engine, record, interrupt, .. } = &self.writer;
         let checking = async {
+            engine.logins.current(&self.author).await?.require_admin("write files")?;
             record.begin_publishing().await?;
             let Some(proof) = self.proof else { return Ok(()) };
             engine.storage.check_proof(proof).await
