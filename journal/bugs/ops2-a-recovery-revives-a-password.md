@@ -8,6 +8,7 @@
 
 **Fix.** Whatever is written without an id asks for a commit, as in [ops11](ops11-a-recovery-forgets-the-last-backup.md). That includes the upgrade of views. Until that commit is
 confirmed, a recovery applies the file again, in its own transaction. If another coordinator recovers, this one does so as soon as it has its proof.
+Views are upgraded again after a recovery, since the replicas may be an earlier version's.
 
 **Cost.** A start that changes something takes a commit.
 

@@ -1,6 +1,7 @@
 """What a released version stored gives the same answers in this one."""
 
 import contextlib
+import sqlite3
 from pathlib import Path
 
 import pytest
@@ -82,4 +83,20 @@ def test_a_backup_from_before_the_upgrade_is_enough_to_recover_from(tmp_path, ve
         lose_catalog(cluster, tmp_path / "backup.db")
         assert ask(cluster, "root", RECOVER).get("rows") == []
         assert ask(cluster, "root", "SELECT * FROM after_the_upgrade").get("rows") == [["1"]]
+        assert differences(cluster, version, answers["questions"]) == {}
+
+
+@pytest.mark.parametrize("version", ["40717ff6", "3936fd77"])
+def test_views_that_are_recovered_from_an_earlier_versions_replicas_are_upgraded(tmp_path, version):
+    def views() -> list:
+        with contextlib.closing(sqlite3.connect(cluster.catalog)) as catalog:
+            return sorted(catalog.execute("SELECT name, query, reads FROM views"))
+
+    answers = unpack(version, tmp_path)
+    with contextlib.ExitStack() as stack:
+        stack.push(cluster := cluster_in(tmp_path, catalog="sqlite"))
+        lose_catalog(cluster, tmp_path / "backup.db")
+        upgraded_at_the_start = views()
+        assert ask(cluster, "root", RECOVER).get("rows") == []
+        assert views() == upgraded_at_the_start
         assert differences(cluster, version, answers["questions"]) == {}

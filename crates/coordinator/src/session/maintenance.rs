@@ -65,6 +65,8 @@ impl Session {
     }
 
     async fn incomplete_tables(&self) -> Result<Answer> {
+        // A recovery may have brought back views as an earlier version stored them.
+        super::upgrade_views(self.engine.catalog()).await?;
         let incomplete = self.engine.storage.incomplete_tables().await?.into_iter();
         let (tables, files) = incomplete.map(|(table, files)| (table, files.to_string())).unzip();
         let columns = INCOMPLETE_TABLES.into_iter().zip([tables, files]);
