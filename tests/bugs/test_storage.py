@@ -534,3 +534,46 @@ def test_sto5_a_write_of_new_keys_commits_beside_steady_writers(tmp_path, form):
         rows = 500_000 + sum(it.result() for it in others)
         assert run(cluster, "SELECT count(*), count(DISTINCT id) FROM scans") == [(rows, rows)]
         assert run(cluster, f"SELECT count(*) FROM system.queries WHERE sql = '{bulk}'") == [(1,)]
+
+
+def repeat_beside(cluster: Cluster, sql: str, times: int, others: list[str]) -> None:
+    def repeat_others() -> None:
+        with cluster.connect() as connection:
+            for other in itertools.takewhile(lambda _: not done.is_set(), itertools.cycle(others)):
+                connection.execute(other)
+
+    done = threading.Event()
+    with concurrent.futures.ThreadPoolExecutor() as pool, cluster.connect() as connection:
+        repeating = pool.submit(repeat_others)
+        try:
+            for _ in range(times):
+                connection.execute(sql)
+        finally:
+            done.set()
+        repeating.result()
+
+
+def test_sto7_an_insert_outlasts_many_replacements_of_its_table(tmp_path):
+    tries = "SELECT count(*) FROM system.queries WHERE sql LIKE 'INSERT%'"
+    insert = f"INSERT INTO t SELECT count(*) FROM ({SLOW_NOTHING.replace('30000000', '1000000')}) a"
+    with small_cluster(tmp_path) as cluster, concurrent.futures.ThreadPoolExecutor() as pool:
+        run(cluster, "CREATE TABLE t (n BIGINT)")
+        inserting = pool.submit(error_of, cluster, insert)
+        while not inserting.done() and run(cluster, tries) < [(9,)]:
+            run(cluster, "CREATE OR REPLACE TABLE t (n BIGINT)")
+        assert inserting.result() is None
+
+
+def test_sto8_a_table_may_go_while_it_is_altered_if_it_exists(tmp_path):
+    others = ["CREATE TABLE t (n INT)", "CREATE OR REPLACE TABLE t (n INT)", "DROP TABLE t"]
+    with small_cluster(tmp_path) as cluster:
+        repeat_beside(cluster, "ALTER TABLE IF EXISTS t SET (row_count = 5)", 1000, others)
+
+
+def test_sto9_json_is_refused_as_a_key(tmp_path):
+    with small_cluster(tmp_path) as cluster:
+        with pytest.raises(psycopg.errors.UndefinedObject):
+            run(cluster, "CREATE TABLE t (n INT, x json, UNIQUE (n, x))")
+        run(
+            cluster, "CREATE TABLE t (x jsonb PRIMARY KEY, y json); INSERT INTO t VALUES ('1', '1')"
+        )

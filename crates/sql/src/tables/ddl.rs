@@ -9,7 +9,7 @@ use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
     AlterTable, AlterTableOperation, Analyze, Expr, ObjectName, SqlOption, Value,
 };
-use pivotwell_catalog::Table;
+use pivotwell_catalog::{Table, conflict};
 use pivotwell_dialect::{SCHEMA, folded};
 use pivotwell_protocol::{Bytes, Error, Result, Rows, SqlState};
 
@@ -67,7 +67,10 @@ impl Tables {
         self.off_the_runtime(move |shared| {
             if rows.is_some() || bytes.is_some() {
                 let resize = move |old: &_| statistics::resize(old, rows, bytes);
-                shared.catalog.revise_statistics(&table, resize)?;
+                let revised = shared.catalog.revise_statistics(&table, resize);
+                let name = &table.definition.name;
+                let has_gone = || shared.catalog.table(name).is_none_or(|now| now.id != table.id);
+                revised.map_err(|error| if has_gone() { conflict(name) } else { error })?;
             }
             heals.map_or(Ok(()), |wanted| shared.catalog.set_auto_analyze(&table, wanted))
         })

@@ -74,7 +74,7 @@ impl Session {
                 // A request to cancel may have come while it could not be interrupted.
                 outcome = self.interrupt.guard(std::future::ready(outcome)).await;
             }
-            let creates = write.as_ref().is_none_or(|it| it.creates);
+            let creates = write.as_ref().is_some_and(|it| it.creates);
             match write {
                 // A commit has itself told the history that the query finished.
                 Some(write) if commits => drop(write.record(outcome.as_ref().err()).await),
