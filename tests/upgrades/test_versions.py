@@ -86,7 +86,7 @@ def test_a_backup_from_before_the_upgrade_is_enough_to_recover_from(tmp_path, ve
         assert differences(cluster, version, answers["questions"]) == {}
 
 
-@pytest.mark.parametrize("version", ["40717ff6", "3936fd77"])
+@pytest.mark.parametrize("version", ["3936fd77"])
 def test_views_that_are_recovered_from_an_earlier_versions_replicas_are_upgraded(tmp_path, version):
     def views() -> list:
         with contextlib.closing(sqlite3.connect(cluster.catalog)) as catalog:

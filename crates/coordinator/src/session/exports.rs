@@ -209,8 +209,8 @@ impl Exporter {
     async fn may_publish(&self) -> Result<()> {
         let Writer { engine, record, interrupt, .. } = &self.writer;
         let checking = async {
-            engine.logins.current(&self.author).await?.require_admin("write files")?;
             record.begin_publishing().await?;
+            engine.logins.current(&self.author).await?.require_admin("write files")?;
             let Some(proof) = self.proof else { return Ok(()) };
             engine.storage.check_proof(proof).await
         };
