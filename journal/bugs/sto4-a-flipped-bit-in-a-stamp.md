@@ -10,4 +10,6 @@
 
 **Cost.** None. The line of an earlier version is believed until it is next written.
 
+**Left.** A disk that really was ahead, and has since been replaced, is named by the error but has no row in `system.workers`.
+
 **Tests.** `test_sto4_…` in `tests/bugs/test_catalog.py`, and `sto4_…` in `crates/filestore/src/last_commit.rs`, which flips every bit.
