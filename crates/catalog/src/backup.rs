@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use pivotwell_protocol::{Error, Result, SqlState};
 use ring::digest;
 
-use crate::database::{address, log, postgres, sqlite};
+use crate::database::{address, log, log_chain, postgres, sqlite};
 use crate::history::forget_running_queries;
 use crate::home::uproot;
 use crate::late_commits::{is_confirmed, request};
@@ -209,7 +209,7 @@ fn check_unused(catalog: &Database) -> Result<()> {
         .with_hint("Stop the cluster first."))
 }
 
-/// `from` may also be a catalog whose coordinator was killed, or still runs.
+/// `from` may also be a catalog whose coordinator was killed, or still runs. Another file's log is left out.
 fn copy_file(from: &Path, to: &Path) -> Result<()> {
     let failed = |cause| unusable(from, &cause);
     let mut private = File::options()
@@ -219,7 +219,7 @@ fn copy_file(from: &Path, to: &Path) -> Result<()> {
         .mode(0o600)
         .open(to)
         .map_err(failed)?;
-    if log::has_commits_in_log(from) {
+    if log::has_commits_in_log(from) && !log_chain::has_foreign_log(from).map_err(failed)? {
         sqlite::copy_with_log(from, to)?;
     } else {
         File::open(from).and_then(|mut it| io::copy(&mut it, &mut private)).map_err(failed)?;

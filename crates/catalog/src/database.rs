@@ -16,6 +16,7 @@
 pub(crate) mod address;
 mod commit_log;
 pub(crate) mod log;
+pub(crate) mod log_chain;
 mod periods;
 mod pool;
 pub(crate) mod postgres;
