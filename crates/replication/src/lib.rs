@@ -17,6 +17,7 @@ mod history;
 mod merging;
 mod proof;
 mod replica_set;
+mod retirement;
 mod round;
 mod seen_commits;
 #[cfg(test)]
@@ -27,5 +28,6 @@ pub use history::{History, Standing};
 pub use merging::{last_to_merge, to_merge};
 pub use proof::{Evidence, LocalRecord, Origin, Report, Verdict, judge, renews};
 pub use replica_set::{Availability, Candidate, MOST_REPLICAS, Replica, ReplicaSet};
+pub use retirement::last_holders;
 pub use round::{DiskState, FileState, Plan, Presence, Survey, Transfer, plan, salvageable};
 pub use seen_commits::{LoggedCommit, SeenCommits};

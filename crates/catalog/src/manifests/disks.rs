@@ -4,7 +4,7 @@
 //! here before any coordinator shows it as `active` or `retired`, or says that no file is short of
 //! copies. A commit fails if that has happened to one of its holders since it looked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pivotwell_protocol::{DiskId, Error, Holder, Identity, Result, SqlState, WriteId, WrittenFile};
@@ -27,7 +27,7 @@ pub fn disks_changed() -> Error {
 }
 
 /// For the transaction that commits `files`, before it adds them. It takes them over from the
-/// `writes`' own manifests.
+/// `writes`' own manifests. A write that is in no table keeps its manifest, since a query may read it.
 pub(crate) fn check<'a>(
     db: &Transaction,
     writes: &[Checked],
@@ -40,14 +40,16 @@ pub(crate) fn check<'a>(
     let changed = db.map(sql, &[], |row| Ok((DiskId(row.get::<i64>(0)? as u64), row.get(1)?)))?;
     let changed: BTreeMap<_, u64> = changed.into_iter().collect();
     let checked: BTreeMap<_, _> = writes.iter().map(|it| (it.write, it.revision)).collect();
+    let mut committed = BTreeSet::new();
     for stored in files.filter_map(|written| written.file.stored.as_ref()) {
+        committed.insert(stored.id.write);
         let since = checked.get(&stored.id.write);
         let is_steady = |disk| changed.get(disk).is_some_and(|at| Some(at) <= since);
         if !stored.holders.iter().all(|holder| is_steady(&holder.disk)) {
             return Err(disks_changed());
         }
     }
-    release(db, writes.iter().map(|it| it.write))
+    release(db, committed)
 }
 
 /// Lists these disks, as changed at `revision`.

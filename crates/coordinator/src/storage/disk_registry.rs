@@ -68,7 +68,8 @@ pub(super) struct Member {
     pub missed_since: Option<Instant>,
     pub failed_at: Option<Instant>,
     pub retiring: bool,
-    /// The catalog lists a copy on it, be it only of a kept file, or it is a catalog replica.
+    /// The catalog lists a copy on it, be it only of a kept file, or it is a catalog replica, or its
+    /// worker may have a file's last copy.
     pub is_needed: bool,
     /// The copies that it has of the files that hold tables' rows.
     pub files: u64,

@@ -3,15 +3,17 @@
 //! A listing is pinned for as long as anything in this process holds one of its files. So no query
 //! has to be told to let go, however it ends.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use pivotwell_catalog::{Entry, Manifest, Manifests, Table};
+use pivotwell_catalog::{Entry, Manifest, Manifests, Table, is_uncommitted};
 use pivotwell_planner::query::ListedFile;
-use pivotwell_protocol::{DiskId, Error, File, Holder, Result, SqlState, Stored, count_zones};
+use pivotwell_protocol::{
+    DiskId, Error, File, Holder, Result, SqlState, Stored, WriteId, count_zones,
+};
 use pivotwell_sql::tables::{FileCounts, StoredFiles};
 
 use super::Storage;
@@ -140,7 +142,25 @@ impl Storage {
         for pin in listings.pins.iter().rev().filter(|it| changed(&it.table) != Some(it.revision)) {
             pinned.insert(pin.table, pin.revision);
         }
+        for (table, added) in self.commits_of_open_writes(&manifests) {
+            pinned.entry(table).and_modify(|it| *it = added.min(*it)).or_insert(added);
+        }
         Ok((manifests.revision, pinned))
+    }
+
+    /// The tables that have files of open writes, each with the revision that added the first. A query
+    /// that outlives its transaction keeps that one's writes open, and has no other pin on their files.
+    fn commits_of_open_writes(&self, manifests: &Manifests) -> Vec<(i64, u64)> {
+        let open: BTreeSet<_> = {
+            let writes = self.0.writes.lock();
+            writes.open.keys().map(|&number| WriteId { epoch: writes.epoch, number }).collect()
+        };
+        let tables =
+            manifests.tables.iter().filter(|it| !open.is_empty() && !is_uncommitted(*it.0));
+        let commits = tables.filter_map(|(&table, manifest)| {
+            Some((table, manifest.entries().find(|entry| open.contains(&entry.id.write))?.added))
+        });
+        commits.collect()
     }
 
     /// Has running queries told of each file whose holders have changed since it was `pinned`.

@@ -59,6 +59,8 @@ struct Asked {
     unreadable: BTreeSet<DiskId>,
     /// They were waited for in vain.
     unanswered: BTreeSet<DiskId>,
+    /// They may have a file's last copy. `None` if this round has not looked.
+    last_holders: Option<BTreeSet<DiskId>>,
 }
 
 /// What is left to do once the catalog has been changed.
@@ -129,6 +131,7 @@ impl Storage {
             inventories,
             unreadable,
             unanswered,
+            last_holders: None,
         };
         let began = Instant::now();
         let Errands { commit, calls, transfers, more } =
@@ -227,6 +230,8 @@ impl Storage {
             file_states(&manifests, &epochs, asked.revision).unzip();
         let survey = Survey { disks: &disks, files: &files, underway: &asked.underway };
         let mut plan = pivotwell_replication::plan(&survey);
+        let is_any_retiring = disks.values().any(|disk| disk.retiring);
+        asked.last_holders = is_any_retiring.then(|| pivotwell_replication::last_holders(&survey));
         self.record(&plan, &entries, &asked, &manifests, &set)?;
         self.note_reconciled(&asked, &*catalog.manifests()?, &set);
         errands.more = !plan.relistings.is_empty();
@@ -299,6 +304,13 @@ impl Storage {
                 }
             }
         }
+        // By name, since a worker may have come back without the disk that has the copy.
+        let name_of = |disk| {
+            let known = || manifests.disks.get(disk).map(|it| &it.holder);
+            asked.members.get(disk).map(|it| &it.holder).or_else(known).map(|it| &it.name)
+        };
+        let last_holders: Option<BTreeSet<_>> =
+            asked.last_holders.as_ref().map(|disks| disks.iter().filter_map(name_of).collect());
         self.0.disk_registry.send_modify(|disk_registry| {
             for (disk, member) in &mut disk_registry.members {
                 member.former_name = asked.former_name(&member.holder, manifests, set);
@@ -311,7 +323,9 @@ impl Storage {
                     disk_registry.version += 1;
                 }
                 member.retiring = manifests.disks.get(disk).is_some_and(|known| known.retiring);
-                member.is_needed = held.contains_key(disk) || set.contains(&member.holder.name);
+                member.is_needed = held.contains_key(disk)
+                    || set.contains(&member.holder.name)
+                    || last_holders.as_ref().is_none_or(|it| it.contains(&member.holder.name));
                 (member.files, member.bytes) = held.get(disk).copied().unwrap_or_default();
             }
         });
