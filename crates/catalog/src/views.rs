@@ -70,8 +70,11 @@ impl Catalog {
         encode_checked(&view.name, &view.schema)?;
         let seen = self.contents()?;
         let read: Vec<_> = view.reads.keys().cloned().collect();
+        let own = view.name.clone();
         let are_as_seen = move |now: &Contents| {
-            let changed = read.iter().find(|name| !reads_alike(name, &seen, now));
+            let changed = read
+                .iter()
+                .find(|name| !reads_alike(name, &seen, now) || leads_to(name, &own, &now.views));
             changed.map_or(Ok(()), |name| Err(conflict(name)))
         };
         self.edit([
@@ -116,6 +119,16 @@ fn reads_alike(name: &str, then: &Contents, now: &Contents) -> bool {
     };
     id(now).is_some_and(|it| Some(it) == id(then))
         || columns(now).is_some_and(|it| Some(it) == columns(then))
+}
+
+/// Whether reading `start` would read `goal`. Views that are replaced at once could close a circle.
+fn leads_to(start: &String, goal: &String, views: &Views) -> bool {
+    let (mut unread, mut reached) = (vec![start], BTreeSet::from([start]));
+    while let Some(name) = unread.pop() {
+        let below = views.get(name).into_iter().flat_map(|view| view.reads.keys());
+        unread.extend(below.filter(|name| reached.insert(*name)));
+    }
+    reached.contains(goal)
 }
 
 /// Turns the rows of the views `before` into those of the views `after`.
