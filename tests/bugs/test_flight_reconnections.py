@@ -12,7 +12,6 @@ from harness import flight as wire
 from harness import paths
 from harness.cluster import Cluster
 from harness.proxy import Proxy
-from tests.bugs import known_issue
 from tests.bugs.outcomes import recovered, rows_or_none
 
 HEADER = "adbc.flight.sql.rpc.call_header.timezone"
@@ -325,7 +324,20 @@ def test_rec1_a_restart_of_the_database_costs_a_client_one_error_at_most(tmp_pat
         assert bare.run("SELECT 1") == [1]
 
 
-@known_issue("a header counts twice towards what a pass can carry", fails_with="55000")
+def test_k80_a_setting_outlives_a_reconnection_beside_the_long_header_that_it_replaced(proxy):
+    options = {HEADER.replace("timezone", "application_name"): "x" * 1800}
+    with (
+        adbc.connect(f"grpc://{proxy.address}", db_kwargs=options, autocommit=True) as connection,
+        connection.cursor() as cursor,
+    ):
+        cursor.execute("SET application_name = 'short'")
+        cursor.fetchall()
+        proxy.cut()
+        assert zone_after(connection) == "UTC"
+        cursor.execute("SHOW application_name")
+        assert cursor.fetchall() == [("short",)]
+
+
 def test_k80_a_long_header_outlives_a_reconnection(proxy):
     options = {HEADER.replace("timezone", "application_name"): "x" * 1100}
     with adbc.connect(f"grpc://{proxy.address}", db_kwargs=options, autocommit=True) as connection:

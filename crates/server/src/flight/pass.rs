@@ -28,6 +28,8 @@ const TRANSACTION: &str = "open transaction";
 const TOO_LONG: &str = "lost settings";
 /// Begins the name of a header.
 const HEADER: &str = "header ";
+/// Begins the name of a header whose value is given by its place among the [`Carried::values`].
+const OBEYED_HEADER: &str = "obeyed header ";
 const FIRST_VALUES: &str = "first values";
 const UNINFORMED: &str = "not told of transactions";
 const VERSION: &str = "pass version";
@@ -120,11 +122,20 @@ impl Carried {
         Ok(())
     }
 
+    fn values(&self) -> impl Iterator<Item = &String> {
+        self.settings.iter().chain(self.first_values.iter().flatten()).map(|(_, value)| value)
+    }
+
     pub fn encode(&self) -> String {
         let mut pairs = self.settings.clone();
-        pairs.extend(self.headers.iter().map(|(name, it)| (format!("{HEADER}{name}"), it.clone())));
         if let Some(values) = &self.first_values {
             pairs.push((FIRST_VALUES.into(), serde_json::to_string(values).unwrap_or_default()));
+        }
+        for (name, value) in &self.headers {
+            pairs.push(match self.values().position(|it| it == value) {
+                Some(place) => (format!("{OBEYED_HEADER}{name}"), place.to_string()),
+                None => (format!("{HEADER}{name}"), value.clone()),
+            });
         }
         let fits = serde_json::to_vec(&pairs).is_ok_and(|it| it.len() <= MAX_SETTINGS_BYTES);
         if !fits || self.has_lost_settings {
@@ -152,6 +163,10 @@ impl Carried {
                 TRANSACTION => carried.transaction = Some(serde_json::from_str(&value).ok()?),
                 FIRST_VALUES => carried.first_values = Some(serde_json::from_str(&value).ok()?),
                 VERSION => carried.version = serde_json::from_str(&value).ok()?,
+                _ if let Some(header) = name.strip_prefix(OBEYED_HEADER) => {
+                    let value = carried.values().nth(value.parse().ok()?)?.clone();
+                    carried.headers.insert(header.into(), value);
+                }
                 _ => match name.strip_prefix(HEADER) {
                     Some(header) => drop(carried.headers.insert(header.into(), value)),
                     None => carried.settings.push((name, value)),
