@@ -32,6 +32,8 @@ pub enum QueryChange {
     },
     Queued(bool),
     Save(Save),
+    /// What its latest profile adds up to. A query that another coordinator fails keeps these costs.
+    Spent(Totals),
     /// It is a write whose transaction has yet to commit, at a coordinator with this epoch.
     Uncommitted(EpochId),
     /// Its export may be in place from now on.
@@ -151,7 +153,7 @@ impl Writer {
             let denials = (DENY.to_owned(), self.denials.lock().iter().map(denial).collect());
             statements(batch)
                 .into_iter()
-                .chain([denials])
+                .chain([denials, (SPEND.to_owned(), batch.iter().filter_map(spent).collect())])
                 .chain(unsettled::statements(batch))
                 .collect()
         };
@@ -160,7 +162,7 @@ impl Writer {
         let is_acted_on = |it: &Pending| match &it.change {
             QueryChange::Save(save) => !save.pivots.is_empty(),
             QueryChange::Published | QueryChange::RolledBack | QueryChange::End { .. } => true,
-            QueryChange::Begin { .. } | QueryChange::Queued(_) => false,
+            QueryChange::Begin { .. } | QueryChange::Queued(_) | QueryChange::Spent(_) => false,
             QueryChange::Uncommitted(_) | QueryChange::Publishing => false,
         };
         let durability =
@@ -179,7 +181,7 @@ fn first_after_its_end(batch: &[Pending]) -> Option<usize> {
     let mut ended = HashSet::new();
     batch.iter().position(|pending| match pending.change {
         QueryChange::End { .. } => !ended.insert(pending.term),
-        QueryChange::RolledBack => false,
+        QueryChange::RolledBack | QueryChange::Spent(_) => false,
         _ => ended.contains(&pending.term),
     })
 }
@@ -231,6 +233,12 @@ pub(crate) const FAIL_OVER: &str = "UPDATE queries SET state = 'failed', sqlstat
         WHERE query_id = $1 AND part = 0 AND timeline IS NOT NULL AND timeline <> timeline()
     )";
 
+/// Costs only grow, also after an end that was written while the query still ran.
+const SPEND: &str = "UPDATE queries SET bytes_shuffled = $3, bytes_broadcast = $4,
+        bytes_spilled = $5, attempts_retried = $6, cpu = $7, cpu_discarded = $8, queued = $9,
+        idle = $10, bytes_scanned = $11, memory_peak = $12, outputs_discarded = $13, detours = $14
+    WHERE query_id = $1 AND epoch = $2 AND cpu < $7";
+
 const DENY: &str = "UPDATE queries SET state = 'failed', error = $3, sqlstate = $4
     WHERE query_id = $1 AND epoch = $2 AND state = 'finished'";
 
@@ -270,7 +278,7 @@ fn statements(batch: &[Pending]) -> [Runs; 9] {
             QueryChange::Published => published.push(values![term.query, term.epoch].into()),
             QueryChange::End { .. } => ended.push(values![term.query].into()),
             QueryChange::Begin { owner, .. } => *owners = vec![values![owner].into()],
-            QueryChange::Queued(_) | QueryChange::RolledBack => {}
+            QueryChange::Queued(_) | QueryChange::RolledBack | QueryChange::Spent(_) => {}
             QueryChange::Uncommitted(_) | QueryChange::Publishing => {}
         }
     }
@@ -283,7 +291,7 @@ fn fenced(batch: &[Pending], changed: &[Vec<u64>]) -> HashSet<usize> {
     let refused = |(_, pending): &(usize, &Pending)| match pending.change {
         QueryChange::Begin { .. } | QueryChange::Published | QueryChange::RolledBack => false,
         QueryChange::End { .. } => ends.next() != Some(&1),
-        QueryChange::Uncommitted(_) => false,
+        QueryChange::Uncommitted(_) | QueryChange::Spent(_) => false,
         QueryChange::Queued(_) | QueryChange::Publishing | QueryChange::Save(_) => {
             updates.next() != Some(&1)
         }
@@ -320,7 +328,7 @@ fn update(Pending { term, change, at, .. }: &Pending) -> Option<[Value; 20]> {
         QueryChange::Begin { .. } | QueryChange::Published | QueryChange::RolledBack => {
             return None;
         }
-        QueryChange::Uncommitted(_) => return None,
+        QueryChange::Uncommitted(_) | QueryChange::Spent(_) => return None,
         QueryChange::Queued(true) => (Some(QueryState::Queued), None, None, None),
         QueryChange::Queued(false) | QueryChange::Publishing => {
             (Some(QueryState::Running), None, None, None)
@@ -343,7 +351,8 @@ fn update(Pending { term, change, at, .. }: &Pending) -> Option<[Value; 20]> {
         ended_at,
         error.map(|error| &error.message),
         error.map(|error| error.state.as_str()),
-        totals.map(|it| it.plan_version.0),
+        // An end may overtake the save of the last pivots, and then fences it.
+        totals.filter(|_| ended_at.is_none()).map(|it| it.plan_version.0),
         totals.map(|it| it.rows_streamed),
         totals.map(|it| it.bytes_shuffled),
         totals.map(|it| it.bytes_broadcast),
@@ -358,6 +367,27 @@ fn update(Pending { term, change, at, .. }: &Pending) -> Option<[Value; 20]> {
         totals.map(|it| it.costs.outputs_discarded),
         totals.map(|it| it.costs.detours),
     ])
+}
+
+fn spent(Pending { term, change, .. }: &Pending) -> Option<Vec<Value>> {
+    let QueryChange::Spent(totals @ Totals { costs, .. }) = change else { return None };
+    let values = values![
+        term.query,
+        term.epoch,
+        totals.bytes_shuffled,
+        totals.bytes_broadcast,
+        totals.bytes_spilled,
+        totals.attempts_retried,
+        costs.cpu,
+        costs.cpu_discarded,
+        costs.queued,
+        costs.idle,
+        costs.bytes_scanned,
+        costs.memory_peak,
+        costs.outputs_discarded,
+        costs.detours,
+    ];
+    Some(values.into())
 }
 
 fn pivot(term: Term, position: u32, at: DateTime<Utc>, pivot: &Adaptation) -> [Value; 17] {

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use chrono::Utc;
-use pivotwell_protocol::{Error, QueryId, Result};
+use pivotwell_protocol::{Error, QueryId, Result, Term};
 
 use crate::{Catalog, Durability, values};
 
@@ -22,24 +22,25 @@ pub struct Retention {
 }
 
 pub struct SavedProfile {
-    pub query: QueryId,
+    pub term: Term,
     pub notable: bool,
     pub json: String,
 }
 
 impl Catalog {
-    /// Replaces earlier profiles of the same queries.
+    /// Replaces earlier profiles of the same queries, except of those that have a later owner.
     pub fn save_profiles(&self, profiles: &[SavedProfile]) -> Result<()> {
         let now = Utc::now();
         let row = |it: &SavedProfile| {
             let packed = zstd::bulk::compress(it.json.as_bytes(), 1).map_err(Error::internal)?;
-            Ok(values![it.query, it.notable, now, packed])
+            Ok(values![it.term.query, it.notable, now, packed, it.term.epoch])
         };
         let rows = profiles.iter().map(row).collect::<Result<Vec<_>>>()?;
         self.database().write_rows(Durability::Soon, |db| {
             let saving = "INSERT INTO pictures VALUES ($1, $2, $3, $4) ON CONFLICT (query_id)
                  DO UPDATE SET notable = excluded.notable, saved_at = excluded.saved_at,
-                     json = excluded.json";
+                     json = excluded.json
+                 WHERE EXISTS (SELECT 1 FROM queries WHERE queries.query_id = $1 AND epoch = $5)";
             db.execute_each(saving, &rows).map(drop)
         })
     }

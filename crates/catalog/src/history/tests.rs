@@ -151,7 +151,11 @@ fn pruning_takes_the_oldest_with_all_that_is_theirs_and_spares_the_running() {
             let save = Save { pivots: vec![(1, pivot(2))], ..Save::default() };
             catalog.record_now(Term::first(query), QueryChange::Save(save)).unwrap();
             catalog.record_now(Term::first(query), end(Totals::default(), None)).unwrap();
-            let profile = SavedProfile { query, notable: query <= ids[3], json: "{}".into() };
+            let profile = SavedProfile {
+                term: Term::first(query),
+                notable: query <= ids[3],
+                json: "{}".into(),
+            };
             catalog.save_profiles(&[profile]).unwrap();
         }
         let day = std::time::Duration::from_secs(86_400);
@@ -163,5 +167,59 @@ fn pruning_takes_the_oldest_with_all_that_is_theirs_and_spares_the_running() {
         retention.age = Default::default();
         assert_eq!(catalog.prune_history(&retention), Ok(3));
         assert_eq!(all(&catalog)[0].id, ids[0]);
+    });
+}
+
+#[test]
+fn rec10_an_end_that_overtakes_a_pivot_has_the_last_version_of_the_log() {
+    on_each_backend(|location| {
+        let catalog = Catalog::open(location).unwrap();
+        let term = catalog.begin_query("", "", "").unwrap();
+        let at = |version| Totals { plan_version: PlanVersion(version), ..Totals::default() };
+        let save = |version| {
+            let pivots = vec![(version, pivot(version))];
+            QueryChange::Save(Save { journal: None, pivots, totals: at(version) })
+        };
+        catalog.record_now(term, save(2)).unwrap();
+        catalog.record_now(term, end(at(3), Some(Error::cancelled()))).unwrap();
+        catalog.record_now(term, save(3)).unwrap_err();
+        assert_eq!(catalog.adaptations(0..u64::MAX, 1).unwrap().len(), 1);
+        assert_eq!(all(&catalog)[0].totals, at(2));
+    });
+}
+
+#[test]
+fn rec13_an_earlier_owner_does_not_replace_a_profile() {
+    on_each_backend(|location| {
+        let catalog = Catalog::open(location).unwrap();
+        let first = catalog.begin_query("", "", "").unwrap();
+        let origin = Save { journal: Some((0, "origin".into())), ..Save::default() };
+        catalog.record_now(first, QueryChange::Save(origin)).unwrap();
+        let (second, _) = catalog.take_over(first).unwrap().unwrap();
+        for (term, json, kept) in [(first, "a", "a"), (second, "b", "b"), (first, "c", "b")] {
+            let profile = SavedProfile { term, notable: true, json: json.into() };
+            catalog.save_profiles(&[profile]).unwrap();
+            assert_eq!(catalog.profile(term.query).unwrap().unwrap(), kept);
+        }
+    });
+}
+
+#[test]
+fn con3_a_failed_query_keeps_the_highest_costs_of_its_owner() {
+    on_each_backend(|location| {
+        let catalog = Catalog::open(location).unwrap();
+        let term = catalog.begin_query("", "", "").unwrap();
+        let spend = |term, seconds| {
+            let costs = Costs { cpu: Duration::from_secs(seconds), ..Costs::default() };
+            let totals = Totals { costs, ..Totals::default() };
+            catalog.record_now(term, QueryChange::Spent(totals)).unwrap();
+            all(&catalog)[0].totals.costs.cpu.as_secs()
+        };
+        assert_eq!(spend(term, 5), 5);
+        catalog.record_now(term, end(Totals::default(), Some(Error::internal("gone")))).unwrap();
+        assert_eq!(
+            [spend(term, 4), spend(term, 6), spend(Term { epoch: 7, ..term }, 9)],
+            [5, 6, 6]
+        );
     });
 }
