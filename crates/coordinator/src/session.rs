@@ -92,6 +92,8 @@ pub struct Session {
     has_effects: bool,
     /// Its client gets rows as Arrow columns, and not value by value.
     pub sends_arrow: bool,
+    /// Its protocol writes an answer as its [`Answer::copy_options`] say.
+    pub copies_out: bool,
     variables: Variables,
     /// What `RESET` goes back to.
     at_startup: Variables,
@@ -181,6 +183,7 @@ impl Session {
             latest_query,
             has_effects: false,
             sends_arrow: false,
+            copies_out: false,
             variables,
             at_startup,
             is_stateless: false,
@@ -397,6 +400,7 @@ impl Session {
                 let answer = self.select(statement, &statement.text, parameters, self.resumable);
                 return answer.await.map(Outcome::Rows);
             }
+            Command::CopyOut { .. } if !self.copies_out => return Err(copy_out::other_protocol()),
             Command::CopyOut { query, options } => {
                 let answer = self.select(&query, &statement.text, parameters, self.resumable).await;
                 let mut answer = answer.map_err(|it| query.locate(it))?;

@@ -55,7 +55,8 @@ impl Prepared {
     pub async fn runs(&self) -> Result<Vec<Vec<Parameter>>> {
         let values = self.values.clone();
         let has_batches = values.iter().filter(|it| !it.data_header.is_empty()).count() > 1;
-        if !has_batches {
+        // Columns without a batch are an empty table of values. With neither, nothing was bound.
+        if !has_batches && parameters::names(&values).is_empty() {
             return Ok(vec![Vec::new()]);
         }
         blocking(move || bounded(|| parameters::decode(&values))).await

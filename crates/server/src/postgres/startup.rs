@@ -108,7 +108,8 @@ pub async fn greet(caller: Caller, engine: &Arc<Engine>) -> Option<Arrival> {
     };
     let admitted: Result<_> = admitting.await;
     match admitted {
-        Ok((_seat, session)) => {
+        Ok((_seat, mut session)) => {
+            session.copies_out = true;
             let activity = session.activity();
             outbox.push(Authentication::Ok);
             outbox.push(BackendKeyData::new(activity.pid, SecretKey::I32(activity.secret)));
