@@ -2,7 +2,7 @@ import { useMemo, useState } from "react";
 import { problemOf } from "../api/client";
 import { useSelect } from "../api/hooks";
 import { bytes, exact, percent } from "../format";
-import { Choice, Figures, Meter, Search } from "../parts/Controls";
+import { Choice, Figures, Meter, matches, Search } from "../parts/Controls";
 import { Empty, ProblemNote } from "../parts/Notes";
 import { WorkerMap } from "./WorkerMap";
 import { byName, memoryShare, peakShare, slotShare, type Worker } from "./worker";
@@ -71,7 +71,7 @@ function WorkerList({ workers }: { workers: Worker[] }) {
   const [order, setOrder] = useState<Order>(workers.length > MOST_LISTED ? "Memory" : "Name");
   const healthy = (worker: Worker) => Number(worker.state === "active");
   const found = workers
-    .filter((it) => `${it.name} ${it.address} ${it.state}`.includes(search))
+    .filter((it) => matches(`${it.name} ${it.address} ${it.state}`, search))
     .sort((a, b) => healthy(a) - healthy(b) || ORDERS[order](a, b));
   const orders = Object.keys(ORDERS).map((name) => [name, name] as [Order, string]);
   return (

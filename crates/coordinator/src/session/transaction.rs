@@ -185,6 +185,11 @@ impl Statement {
         self.command.writes() && self.command.is_undone_by_rollback()
     }
 
+    /// Whether it changes tables, statistics, users or files, at once or with its transaction.
+    pub fn makes_changes(&self) -> bool {
+        !self.command.is_for_everyone()
+    }
+
     pub fn is_commit(&self) -> bool {
         matches!(self.command, Command::Transaction(Control::End { commit: true, .. }))
     }
