@@ -6,7 +6,7 @@
 
 **Cause.** Only the PostgreSQL protocol asked for an answer's options.
 
-**Fix.** A session refuses the statement with 0A000 before it runs, unless its protocol has said that it obeys them. Flight SQL has no message for such bytes.
+**Fix.** A session refuses the statement with 0A000 before any row, unless its protocol has said that it obeys them. Flight SQL has no message for such bytes.
 
 **Cost.** A script that sent it through the shell must send the query itself, with `--format csv`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Profiles were the one record that no term fenced.
 
-**Fix.** A profile replaces another only while its term is the query's last. The old owner also shows the saved profile, and not the one in its memory.
+**Fix.** A profile replaces another only while its term is the query's last, and not if another coordinator has failed the query meanwhile. The old owner also shows the saved profile, and not the one in its memory.
 
 **Cost.** One lookup by key for each profile that is replaced, or read from memory.
 

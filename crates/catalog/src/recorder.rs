@@ -233,11 +233,11 @@ pub(crate) const FAIL_OVER: &str = "UPDATE queries SET state = 'failed', sqlstat
         WHERE query_id = $1 AND part = 0 AND timeline IS NOT NULL AND timeline <> timeline()
     )";
 
-/// Costs only grow, also after an end that was written while the query still ran.
+/// A save may have brought later costs since the profile was drawn.
 const SPEND: &str = "UPDATE queries SET bytes_shuffled = $3, bytes_broadcast = $4,
         bytes_spilled = $5, attempts_retried = $6, cpu = $7, cpu_discarded = $8, queued = $9,
         idle = $10, bytes_scanned = $11, memory_peak = $12, outputs_discarded = $13, detours = $14
-    WHERE query_id = $1 AND epoch = $2 AND cpu < $7";
+    WHERE query_id = $1 AND epoch = $2 AND finished_at IS NULL AND cpu < $7";
 
 const DENY: &str = "UPDATE queries SET state = 'failed', error = $3, sqlstate = $4
     WHERE query_id = $1 AND epoch = $2 AND state = 'finished'";

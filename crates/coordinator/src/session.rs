@@ -400,11 +400,11 @@ impl Session {
                 let answer = self.select(statement, &statement.text, parameters, self.resumable);
                 return answer.await.map(Outcome::Rows);
             }
-            Command::CopyOut { .. } if !self.copies_out => return Err(copy_out::other_protocol()),
             Command::CopyOut { query, options } => {
                 let answer = self.select(&query, &statement.text, parameters, self.resumable).await;
                 let mut answer = answer.map_err(|it| query.locate(it))?;
-                if let Err(error) = options.check_columns(answer.schema()) {
+                let carried = self.copies_out.then_some(()).ok_or_else(copy_out::other_protocol);
+                if let Err(error) = options.check_columns(answer.schema()).and(carried) {
                     answer.fail(&error).await;
                     return Err(error);
                 }

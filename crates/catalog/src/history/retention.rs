@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use chrono::Utc;
-use pivotwell_protocol::{Error, QueryId, Result, Term};
+use pivotwell_protocol::{Error, QueryId, Result};
 
 use crate::{Catalog, Durability, values};
 
@@ -22,7 +22,9 @@ pub struct Retention {
 }
 
 pub struct SavedProfile {
-    pub term: Term,
+    pub query: QueryId,
+    /// That of its author's term. `None` if the author knows that it has lost the query.
+    pub epoch: Option<u32>,
     pub notable: bool,
     pub json: String,
 }
@@ -33,7 +35,7 @@ impl Catalog {
         let now = Utc::now();
         let row = |it: &SavedProfile| {
             let packed = zstd::bulk::compress(it.json.as_bytes(), 1).map_err(Error::internal)?;
-            Ok(values![it.term.query, it.notable, now, packed, it.term.epoch])
+            Ok(values![it.query, it.notable, now, packed, it.epoch])
         };
         let rows = profiles.iter().map(row).collect::<Result<Vec<_>>>()?;
         self.database().write_rows(Durability::Soon, |db| {

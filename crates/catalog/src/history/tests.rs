@@ -151,11 +151,8 @@ fn pruning_takes_the_oldest_with_all_that_is_theirs_and_spares_the_running() {
             let save = Save { pivots: vec![(1, pivot(2))], ..Save::default() };
             catalog.record_now(Term::first(query), QueryChange::Save(save)).unwrap();
             catalog.record_now(Term::first(query), end(Totals::default(), None)).unwrap();
-            let profile = SavedProfile {
-                term: Term::first(query),
-                notable: query <= ids[3],
-                json: "{}".into(),
-            };
+            let profile =
+                SavedProfile { query, epoch: Some(0), notable: query <= ids[3], json: "{}".into() };
             catalog.save_profiles(&[profile]).unwrap();
         }
         let day = std::time::Duration::from_secs(86_400);
@@ -196,10 +193,13 @@ fn rec13_an_earlier_owner_does_not_replace_a_profile() {
         let origin = Save { journal: Some((0, "origin".into())), ..Save::default() };
         catalog.record_now(first, QueryChange::Save(origin)).unwrap();
         let (second, _) = catalog.take_over(first).unwrap().unwrap();
-        for (term, json, kept) in [(first, "a", "a"), (second, "b", "b"), (first, "c", "b")] {
-            let profile = SavedProfile { term, notable: true, json: json.into() };
+        let (query, old, new) = (first.query, Some(first.epoch), Some(second.epoch));
+        for (epoch, json, kept) in
+            [(old, "a", "a"), (new, "b", "b"), (old, "c", "b"), (None, "d", "b")]
+        {
+            let profile = SavedProfile { query, epoch, notable: true, json: json.into() };
             catalog.save_profiles(&[profile]).unwrap();
-            assert_eq!(catalog.profile(term.query).unwrap().unwrap(), kept);
+            assert_eq!(catalog.profile(query).unwrap().unwrap(), kept);
         }
     });
 }
@@ -215,11 +215,9 @@ fn con3_a_failed_query_keeps_the_highest_costs_of_its_owner() {
             catalog.record_now(term, QueryChange::Spent(totals)).unwrap();
             all(&catalog)[0].totals.costs.cpu.as_secs()
         };
-        assert_eq!(spend(term, 5), 5);
+        assert_eq!([5, 4, 6].map(|seconds| spend(term, seconds)), [5, 5, 6]);
+        assert_eq!(spend(Term { epoch: 7, ..term }, 9), 6);
         catalog.record_now(term, end(Totals::default(), Some(Error::internal("gone")))).unwrap();
-        assert_eq!(
-            [spend(term, 4), spend(term, 6), spend(Term { epoch: 7, ..term }, 9)],
-            [5, 6, 6]
-        );
+        assert_eq!(spend(term, 9), 6);
     });
 }

@@ -233,8 +233,9 @@ impl Actor {
             }
             Action::End { query, outcome, totals, planner, trace } => {
                 if let Some(client) = self.clients.remove(&query) {
-                    let term = client.owned.term;
-                    let ended = self.driver.profile_cache.add(term, totals, planner, trace);
+                    let is_own = !outcome.as_ref().is_err_and(Error::is_taken_over);
+                    let epoch = is_own.then_some(client.owned.term.epoch);
+                    let ended = self.driver.profile_cache.add(query, epoch, planner, trace);
                     client.owned.final_totals.get_or_init(|| totals);
                     // It may have been ended for others, whom it must not keep waiting for its reader.
                     if let Err(error) = outcome.clone()

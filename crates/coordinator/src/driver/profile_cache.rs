@@ -34,8 +34,8 @@ pub struct Ended {
     pub planner: Box<Planner>,
     trace: Box<Trace>,
     at: Duration,
-    term: Term,
-    totals: Totals,
+    /// See [`SavedProfile::epoch`].
+    epoch: Option<u32>,
 }
 
 impl Ended {
@@ -65,15 +65,15 @@ impl ProfileCache {
 
     pub fn add(
         &self,
-        term: Term,
-        totals: Totals,
+        query: QueryId,
+        epoch: Option<u32>,
         planner: Box<Planner>,
         trace: Box<Trace>,
     ) -> Arc<Ended> {
-        let ended = Arc::new(Ended { planner, trace, at: self.epoch.elapsed(), term, totals });
+        let ended = Arc::new(Ended { planner, trace, at: self.epoch.elapsed(), epoch });
         let mut unsaved = self.unsaved.lock();
         if unsaved.len() < MAX_UNSAVED {
-            unsaved.insert(term.query, ended.clone());
+            unsaved.insert(query, ended.clone());
         }
         ended
     }
@@ -88,7 +88,8 @@ impl Driver {
     /// As JSON. That of another coordinator's query is as old as its last saving.
     pub fn profile(&self, query: QueryId) -> Result<Option<String>> {
         let Some((own, _)) = self.draw(query)? else { return self.catalog.profile(query) };
-        let has_moved = self.catalog.query(query)?.is_some_and(|it| it.takeovers > own.term.epoch);
+        let has_moved =
+            self.catalog.query(query)?.is_some_and(|it| Some(it.takeovers) != own.epoch);
         let later = if has_moved { self.catalog.profile(query)? } else { None };
         Ok(later.or(Some(own.json)))
     }
@@ -114,8 +115,10 @@ impl Driver {
             if running_too { self.scheduler.lock().older_than(NOTABLE) } else { Vec::new() };
         let drawn = ended.iter().chain(&running).filter_map(|&query| self.draw(query).transpose());
         let saved = drawn.collect::<Result<Vec<_>>>().and_then(|drawn| {
-            for (profile, totals) in drawn.iter().filter(|(profile, _)| profile.notable) {
-                self.catalog.record(profile.term, QueryChange::Spent(*totals), drop);
+            for &(SavedProfile { query, epoch, .. }, totals) in &drawn {
+                if let Some((epoch, totals)) = epoch.zip(totals) {
+                    self.catalog.record(Term { query, epoch }, QueryChange::Spent(totals), drop);
+                }
             }
             let profiles: Vec<_> = drawn.into_iter().map(|(profile, _)| profile).collect();
             if profiles.is_empty() { Ok(()) } else { self.catalog.save_profiles(&profiles) }
@@ -128,24 +131,26 @@ impl Driver {
         saved
     }
 
-    /// With the totals of the same moment.
-    fn draw(&self, query: QueryId) -> Result<Option<(SavedProfile, Totals)>> {
+    /// With a running query's totals of the same moment.
+    fn draw(&self, query: QueryId) -> Result<Option<(SavedProfile, Option<Totals>)>> {
         let ended = self.profile_cache.unsaved.lock().get(&query).cloned();
         let drawing = std::panic::AssertUnwindSafe(|| match ended {
-            Some(ended) => Some((
-                ended.trace.profile(&ended.planner, ended.at)?,
-                ended.at,
-                ended.term,
-                ended.totals,
-            )),
+            Some(ended) => {
+                Some((ended.trace.profile(&ended.planner, ended.at)?, ended.at, ended.epoch, None))
+            }
             None => {
                 // One whose term has just ended is about to leave its last profile, with that term.
-                let term = self.terms.get(query).map_or(Term::first(query), |it| it.term);
+                let epoch = self.terms.get(query).map_or(0, |it| it.term.epoch);
                 let scheduler = self.scheduler.lock();
-                Some((scheduler.profile(query)?, scheduler.now(), term, scheduler.totals(query)?))
+                Some((
+                    scheduler.profile(query)?,
+                    scheduler.now(),
+                    Some(epoch),
+                    scheduler.totals(query),
+                ))
             }
         });
-        let Ok(Some((profile, at, term, totals))) = std::panic::catch_unwind(drawing) else {
+        let Ok(Some((profile, at, epoch, totals))) = std::panic::catch_unwind(drawing) else {
             return Ok(None);
         };
         let timeline = &profile.timeline;
@@ -154,6 +159,6 @@ impl Driver {
             self.profile_cache.epoch.elapsed().saturating_sub(at).as_secs_f64() + timeline.seconds;
         let began_at = Utc::now().timestamp_micros() as f64 / 1e3 - age * 1e3;
         let json = serde_json::to_string(&Dated { began_at, profile }).map_err(Error::internal)?;
-        Ok(Some((SavedProfile { term, notable, json }, totals)))
+        Ok(Some((SavedProfile { query, epoch, notable, json }, totals)))
     }
 }
