@@ -62,7 +62,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Why did stages end late?](stragglers.md) | They waited for slow workers, which are now remembered, relieved of their files and raced early. |
 | [How long to wait for a silent worker?](recovery.md) | Hardly at all, since a second attempt is harmless. With what the simulator found. |
 | [Why are healthy workers called slow?](false-alarms.md) | A hot key is enough on 64 workers. It is reproduced, with counts, and not yet mended. |
-| [How should recovery weigh its cost?](recovery-by-cost.md) | One rule in place of three verdicts. It is a design, and not built. |
+| [How should recovery weigh its cost?](recovery-by-cost.md) | Suspicion starts work, and only certainty destroys it. The accounts of waiting time are a design, and not built. |
 | [What does a broken link cost?](detours.md) | A detour through a third worker, or at last through the coordinator. Only a worker that many cannot reach is left out. |
 | [Why did statements fail for no reason?](needless-failures.md) | A worker was believed that a file was lost, a write was not allowed to start over, and a last holder was not waited for. |
 | [How does a query outlive its coordinator?](takeover.md) | A journal of the state machines' inputs is replayed, and the workers say what still exists. |

@@ -1,7 +1,7 @@
 # One rule of recovery, by cost
 
-**This is a design. None of its steps is built, and its numbers for the rule are proposals that no run has tested.**
-What it says of today's code was read from the code.
+**[What was built](#what-was-built) is the part that progress needs.** The rest is a design, whose numbers no run has tested.
+"Today" below is the code of `3936fd77`, before that part.
 
 ## The problem
 
@@ -163,3 +163,24 @@ passed: a rename had also changed the hints of three errors, such as "Run the qu
 | Two copies of every exchange | It doubles the bytes of every shuffle, and the network already bounds them on many machines. |
 | Resume a reply at a row number, from another attempt | The attempts differ in order, so rows would be doubled and missed. |
 | Make attempts identical byte for byte | It needs a fixed order of arrival from all holders, which is again the pace of the slowest. |
+
+## What was built
+
+For [n14](bugs/n14-stalls-destroyed-work.md): steps 1 and 3 in a simpler form, expiring verdicts, and the cure for the quadratic walk.
+The code is `execution/suspicion.rs` and `ledger/reserves.rs` in the scheduler.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| A silent worker's attempts leave the ledger uncancelled, and are reinstated when it speaks | Racing them as stragglers | A race needs an idle slot and whole inputs, so it may never start. A waiting slice always does. A silent worker cannot report before it is heard, so nothing is missed. |
+| The ledger names one copy of an output. The other is in reserve, or kept for the attempts that began with it | Two sources in a manifest (steps 4 to 6) | An attempt keeps its manifests, so it cannot mix two copies. No entry of the journal is new: reopening was never journaled, so taking back need not be. |
+| A reader waits for as long as it had worked | Stopping it once the replacement has committed (step 3) | In rec12 the inputs take milliseconds and the reader 12 s, so that would still never end. |
+| The coordinator tells readers to keep waiting, twice a second | A longer timeout of reads | A holder that sends heartbeats and that nobody can call must still be reported within seconds. |
+| A grace that doubles with each false alarm of the query | The account of stalled slot time (step 2) | Ski rental alone does not end: with stalls of 3 s in every 5, no reader is ever older than the stall. And if stalls overlap, an exchange is never whole, so no reader starts. |
+
+What went wrong on the way:
+
+- Stranded readers held every place, so the recomputation that they waited for could not start. It now gets one place more. A story found that, and no seed did, since the readers' wait is bounded.
+- The order to wait was at first a lease on the clock. By reading, a reader that was itself paused would wake to an expired lease, and fail at once. It now counts intervals, as its timeout does.
+- The simulator at first let each worker stall for half of the time. Two workers are then never awake together, no read between them can succeed, and 22 of 600 seeds failed. The bound is now a third.
+- Seed 72005014 ended in 40001 under stalls alone. Each stall had a volatile filter's unread rows drawn again, until the `LIMIT` above it had too few. From its second suspicion on,
+  a query whose client has rows now waits for the silent holder of such an output, for the 60 s that it has to come back.

@@ -91,6 +91,9 @@ pub enum Order {
     Detours(Vec<String>),
     /// The worker at this address cannot call this one, so the link should be checked from here too.
     Probe(String),
+    /// The holder at this address is silent, and may well come back. For [`Pace::patience`] from now,
+    /// no read of its outputs gives up.
+    Await(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,12 +2,13 @@
 //! commands to the workers.
 //!
 //! Each part of [`QueryExecution`] owns its state. The decisions that span several parts are in the
-//! modules beneath this one: placement, speculation, recovery and takeover.
+//! modules beneath this one: placement, speculation, suspicion, recovery and takeover.
 
 mod placement;
 mod recovery;
 mod speculation;
 mod state;
+mod suspicion;
 mod takeover;
 
 use std::borrow::Cow;
@@ -22,6 +23,7 @@ use pivotwell_protocol::{
 
 pub use self::placement::{Placing, WORKERS_CONSIDERED};
 use self::state::{QueryState, Standing};
+use self::suspicion::Suspicions;
 use self::takeover::Takeover;
 pub use self::takeover::{Replayed, cannot_resume};
 use crate::admission::Wait;
@@ -54,6 +56,7 @@ pub struct QueryExecution {
     takeover: Option<Takeover>,
     releases: Releases,
     exclusions: Exclusions,
+    suspicions: Suspicions,
     poison: Poison,
     files: MissingFiles,
     totals: Totals,
@@ -156,6 +159,7 @@ impl QueryExecution {
             takeover: None,
             releases: Releases::default(),
             exclusions: Exclusions::default(),
+            suspicions: Suspicions::default(),
             poison: Poison::default(),
             files: MissingFiles::default(),
             totals: Totals { plan_version: PlanVersion(1), ..Totals::default() },
@@ -200,6 +204,7 @@ impl QueryExecution {
     /// The coordinator itself stood still for `lapse`, which counts toward no timeout.
     pub fn forgive(&mut self, lapse: Duration) {
         self.files.forgive(lapse);
+        self.suspicions.forgive(lapse);
     }
 
     pub fn expenses(&mut self) -> &mut Expenses {
@@ -336,7 +341,13 @@ impl QueryExecution {
     /// Has workers stop these attempts, and drop what they wrote.
     fn dismiss(&mut self, cx: &mut Context<'_>, dismissed: Dismissed, reason: DiscardReason) {
         for (attempt, worker) in dismissed {
-            self.trace.ended(cx.now, attempt, AttemptOutcome::Dismissed);
+            let was_suspended = self.suspicions.forget(attempt);
+            let (outcome, reason) = match was_suspended {
+                true => (AttemptOutcome::Failed, DiscardReason::WorkerSilent),
+                false => (AttemptOutcome::Dismissed, reason),
+            };
+            self.totals.attempts_retried += u64::from(was_suspended);
+            self.trace.ended(cx.now, attempt, outcome);
             self.trace.expenses.dismissed(cx.now, attempt, reason);
             cx.send(worker, Order::Cancel { query: self.term.query, attempt });
         }
@@ -423,6 +434,7 @@ impl QueryExecution {
 
     fn commit(&mut self, cx: &mut Context<'_>, id: AttemptId, finished: &Finished) {
         let Some(&attempt) = self.ledger.attempts().get(&id) else { return };
+        self.exclusions.note_commit();
         self.poison.acquit(attempt.stage, attempt.slice);
         self.judge(cx, &attempt, &finished.counts);
         let address = cx.address_of(attempt.worker);

@@ -226,7 +226,7 @@ impl Scheduler {
 
     fn report(&mut self, worker: WorkerId, report: Report, actions: &mut Vec<Action>) {
         if self.workers.hear(worker, self.now) {
-            self.running.values_mut().for_each(|execution| execution.welcome_back(worker));
+            self.with_each_query(actions, |execution, cx| execution.welcome_back(cx, worker));
         }
         match report {
             Report::Hello(hello) => self.add_worker(worker, hello, actions),
@@ -353,7 +353,7 @@ impl Scheduler {
     fn tick(&mut self, actions: &mut Vec<Action>) {
         let (silent, dead) = self.workers.overdue(self.now);
         for worker in silent {
-            self.with_each_query(actions, |execution, cx| execution.do_without(cx, worker));
+            self.with_each_query(actions, |execution, cx| execution.suspect(cx, worker));
         }
         dead.into_iter().for_each(|worker| self.remove_worker(worker, actions));
         self.restart_degraded(actions);
@@ -375,6 +375,7 @@ impl Scheduler {
             self.with_each_query(actions, |execution, _| execution.fail(error.clone()));
         }
         self.with_each_query(actions, |execution, cx| {
+            execution.tend_suspicions(cx);
             execution.tend_takeover(cx);
             execution.search_for_files(cx);
         });
@@ -395,12 +396,12 @@ impl Scheduler {
         }
         for &worker in before.difference(&cut_off) {
             if self.workers.get(worker).is_some_and(Worker::takes_work) {
-                self.running.values_mut().for_each(|execution| execution.welcome_back(worker));
+                self.with_each_query(actions, |execution, cx| execution.welcome_back(cx, worker));
             }
         }
         for &worker in cut_off.iter().filter(|_| cut_off.len() > 1) {
             if before.len() <= 1 || !before.contains(&worker) {
-                self.with_each_query(actions, |execution, cx| execution.do_without(cx, worker));
+                self.with_each_query(actions, |execution, cx| execution.suspect(cx, worker));
             }
         }
     }
@@ -450,6 +451,8 @@ impl Scheduler {
         let mut order: BinaryHeap<_> = self.wanting.iter().map(rank).collect();
         let mut users = self.wanting.iter().map(|&query| self.shares.user(query));
         let several_users = users.next().is_some_and(|first| users.any(|user| user != first));
+        let extras = self.wanting.iter().filter_map(|query| self.running.get(query));
+        let most_extra = extras.map(QueryExecution::most_beside_slots).max().unwrap_or(1);
         while offers > 0
             && let Some(Reverse(own)) = order.pop()
         {
@@ -459,7 +462,7 @@ impl Scheduler {
                 |extra| slots == 0 || considered().any(|it| it.has_room(extra, gives_way));
             // Where one query finds no room, none that is due later does, but for the places that are
             // kept for other users.
-            if !has_room(1) && !considered().any(|it| it.lets_in(own.1, &self.shares)) {
+            if !has_room(most_extra) && !considered().any(|it| it.lets_in(own.1, &self.shares)) {
                 let keeps_a_place = |worker: &Worker| {
                     worker.has_room_beside_stalled()
                         || several_users

@@ -69,6 +69,11 @@ impl Complaints {
             && self.relieved.len() < (workers / SPARED_DIVISOR).max(1)
             && self.relieved.insert(holder)
     }
+
+    /// Lets `holder` be judged anew. Says whether the query was doing without it.
+    pub fn pardon(&mut self, holder: WorkerId) -> bool {
+        self.relieved.remove(&holder)
+    }
 }
 
 #[cfg(test)]

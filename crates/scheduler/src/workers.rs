@@ -69,7 +69,7 @@ pub struct Worker {
     pub slowness: Slowness,
     /// The number of the last task that it was sent, among those of all workers.
     last_task: u64,
-    heard_at: Duration,
+    pub(crate) heard_at: Duration,
     /// As it was last told.
     pub pace: Pace,
 }

@@ -20,6 +20,7 @@ use crate::rows::{self, Condition, Row};
 /// A relation with more rows than this is aggregated before it is joined again.
 const MOST_ROWS: usize = 150;
 
+#[derive(Clone)]
 pub struct Case {
     pub query: Query,
     pub settings: Settings,

@@ -178,6 +178,7 @@ impl Incarnation {
             Order::Restart => self.node.wear.order_restart(),
             Order::Detours(workers) => self.node.peers.set_detours(workers),
             Order::Probe(peer) => self.node.peers.probe(vec![peer]),
+            Order::Await(holder) => self.node.peers.await_holder(holder),
             Order::Run(task) => return self.start(task),
             Order::Cancel { query, attempt } => self.cancel(query, attempt),
             Order::Release { query, broadcast } => {

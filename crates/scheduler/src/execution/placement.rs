@@ -65,6 +65,12 @@ impl QueryExecution {
         !self.ledger.wanting().is_empty() && !held && allowed
     }
 
+    /// How many tasks it may send a worker whose slots are full. Stranded readers may have all the usual
+    /// places, so there is one more for what they wait for.
+    pub fn most_beside_slots(&self) -> usize {
+        1 + usize::from(self.suspicions.strand_attempts())
+    }
+
     /// What holds an admitted query up.
     pub fn wait(&self, now: Duration) -> Option<Wait> {
         if self.is_ahead_of_client() {
@@ -141,7 +147,10 @@ impl QueryExecution {
             false => None,
         };
         // A task that waits beside the slots hides the round trip, but would prolong a stage's end.
-        let extra = usize::from(entry.waiting.len() > cx.workers.slots() as usize);
+        let mut extra = usize::from(entry.waiting.len() > cx.workers.slots() as usize);
+        if self.suspicions.strand_attempts() && entry.slices[first].places.is_some() {
+            extra = self.most_beside_slots();
+        }
         let rank = |query| cx.shares.rank(query, cx.workers.slots());
         let own = rank(self.term.query);
         let ahead = if entry.stage.slices[first].slice.is_far() { FAR_TASKS_A_SLOT } else { 0 };

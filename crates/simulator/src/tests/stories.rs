@@ -1,6 +1,7 @@
 //! Single races, told one step at a time to the real scheduler.
 
 mod losses;
+mod suspicions;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +27,7 @@ struct Story {
     now: Duration,
     running: Vec<(WorkerId, Task)>,
     released: Vec<AttemptId>,
+    cancelled: Vec<AttemptId>,
     sought: Vec<FileId>,
     pivots: Vec<PivotKind>,
     outcome: Option<Result<(), SqlState>>,
@@ -94,6 +96,7 @@ impl Story {
             now: Duration::ZERO,
             running,
             released,
+            cancelled: Vec::new(),
             sought: Vec::new(),
             pivots,
             outcome,
@@ -123,6 +126,9 @@ impl Story {
                 }
                 Action::Collect { query, attempt, .. } => {
                     self.step(Event::Collected { query, attempt, outcome: Ok(()) })
+                }
+                Action::Send { order: Order::Cancel { attempt, .. }, .. } => {
+                    self.cancelled.push(attempt)
                 }
                 Action::Locate { files, .. } => self.sought.extend(files),
                 Action::Release { attempt, .. } => self.released.push(attempt),
