@@ -85,3 +85,35 @@ def small_disk(tmp_path):
 
 def test_run1_a_reader_hears_that_its_query_was_ended_for_a_full_disk(small_disk):
     read_beside_another_query(small_disk, other_rows=600_000)
+
+
+@pytest.mark.parametrize(("workers", "slots"), [(4, 4), (1, 1)])
+def test_run2_a_reader_that_pauses_gets_an_answer_of_many_times_its_spool(tmp_path, workers, slots):
+    """Sixteen slots run many slices at once, and one slot would get few and large ones."""
+    scans = 8_000_000
+    with Cluster(tmp_path, workers=workers, slots=slots, memory="1GiB", disk="1GiB") as cluster:
+        connection = cluster.connect()
+        load(connection, scans)
+        connection.execute("ALTER USER ALL SET pivotwell.max_spool = '400MiB'")
+        with connection.transaction():
+            connection.execute(f"DECLARE notes CURSOR FOR {NOTES}")
+            for _ in range(3):
+                assert connection.execute("MOVE 500000 IN notes").rowcount == 500_000
+                time.sleep(2)
+            assert connection.execute("MOVE ALL IN notes").rowcount == scans - 1_500_000
+
+
+def stream_beyond_the_disk(tmp_path, sql: str) -> int:
+    """The answer has 1.5 GiB, the tables a few MiB, and the client never pauses."""
+    with Cluster(tmp_path / "cluster", workers=1, slots=1, memory="512MiB", disk="1GiB") as cluster:
+        connection = cluster.connect()
+        load(connection, 3_000_000)
+        with connection.transaction():
+            connection.execute(f"DECLARE notes CURSOR FOR {sql}")
+            return connection.execute("MOVE ALL IN notes").rowcount
+
+
+@pytest.mark.parametrize("kind", ["LEFT", "FULL"])
+def test_run3_a_join_that_keeps_its_small_side_streams(tmp_path, kind):
+    sql = f"SELECT s.id, d.note FROM depots d {kind} JOIN scans s ON s.depot = d.id"
+    assert stream_beyond_the_disk(tmp_path, sql) == 3_000_100

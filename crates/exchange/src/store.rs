@@ -119,6 +119,10 @@ impl OutputStore {
         })))
     }
 
+    pub fn discard_output(&self, query: QueryId, attempt: AttemptId, exchange: ExchangeId) {
+        self.discard((query, attempt, exchange)..=(query, attempt, exchange));
+    }
+
     /// Drops all that the attempt has written, and stops the writers that it has now.
     pub fn discard_attempt(&self, query: QueryId, attempt: AttemptId) {
         self.discard((query, attempt, ExchangeId(0))..=(query, attempt, ExchangeId(u32::MAX)));

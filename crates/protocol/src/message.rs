@@ -94,6 +94,8 @@ pub enum Order {
     /// The holder at this address is silent, and may well come back. For [`Pace::patience`] from now,
     /// no read of its outputs gives up.
     Await(String),
+    /// Discards one output of a finished attempt, and keeps its others.
+    Discard { query: QueryId, attempt: AttemptId, exchange: ExchangeId },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -214,7 +214,7 @@ impl QueryExecution {
     /// Notes what the query does until the next step. Returns for how long it has waited for nothing
     /// but its client, if it does.
     pub fn note_activity(&mut self, now: Duration, slots: u32) -> Option<Duration> {
-        let wait = self.ledger.attempts().is_empty().then(|| self.wait(now)).flatten();
+        let wait = self.is_at_rest().then(|| self.wait(now)).flatten();
         let activity = match wait {
             Some(Wait::Slots) => Activity::Queued,
             Some(Wait::Client) => Activity::WaitingForClient,
@@ -329,6 +329,7 @@ impl QueryExecution {
         if self.state.has_ended() {
             return;
         }
+        self.releases.collect(cx, self.term.query, &self.ledger);
         let delivered = self.releases.deliver(cx, self.term.query, &self.journal);
         let QueryState::Finishing(_, outcome) = &self.state else { return };
         // An error must not reach the client before the released rows, unless those are missing.
@@ -377,7 +378,7 @@ impl QueryExecution {
             return self.fail(error);
         }
         let Some(&attempt) = self.ledger.attempts().get(&id) else { return };
-        let mut finished = match outcome {
+        let finished = match outcome {
             Ok(finished) => finished,
             Err(failure) => return self.failed(cx, id, failure),
         };
@@ -394,21 +395,11 @@ impl QueryExecution {
                 "{id} reported outputs that its fragment does not have"
             )));
         }
-        let (exchange, rows) = (finished.outputs[0].exchange, finished.outputs[0].size.rows);
+        let rows = finished.outputs[0].size.rows;
         if !self.ledger.stage(attempt.stage).is_result() || rows.0 == 0 || self.recomputes(id) {
             return self.commit(cx, id, &finished);
         }
-        let holder = cx.address_of(attempt.worker);
-        let inline = finished.inline_result.take();
-        cx.actions.push(Action::Collect {
-            query: self.term.query,
-            attempt: id,
-            exchange,
-            holder,
-            rows,
-            inline,
-        });
-        self.releases.begin_collecting(id, finished);
+        self.releases.offer(attempt.slice, id, finished);
     }
 
     /// Whether the attempt's slice has committed before. A result slice is recomputed only for its

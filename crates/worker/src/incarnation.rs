@@ -181,6 +181,11 @@ impl Incarnation {
             Order::Await(holder) => self.node.peers.await_holder(holder),
             Order::Run(task) => return self.start(task),
             Order::Cancel { query, attempt } => self.cancel(query, attempt),
+            Order::Discard { query, attempt, exchange } => {
+                if self.queries.contains_key(&query) {
+                    self.node.tidy(move |store| store.discard_output(query, attempt, exchange));
+                }
+            }
             Order::Release { query, broadcast } => {
                 let released =
                     self.queries.get(&query).map(|it| it.open.broadcast_cache.release(broadcast));

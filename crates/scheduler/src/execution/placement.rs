@@ -79,19 +79,25 @@ impl QueryExecution {
         if self.files.are_missing() {
             return Some(Wait::Holder);
         }
-        if !self.ledger.attempts().is_empty() {
+        if !self.is_at_rest() {
             return None;
         }
         if self.journal.is_awaited() {
             return Some(Wait::Catalog);
         }
         let Some(stage) = self.ledger.wanting().first() else {
-            return matches!(self.state, QueryState::Finishing(..)).then_some(Wait::Client);
+            let is_finishing = matches!(self.state, QueryState::Finishing(..));
+            return (is_finishing || self.releases.unfetched() > 0).then_some(Wait::Client);
         };
         Some(match self.ledger.stage(*stage) {
             entry if entry.not_before > now => Wait::Retry,
             _ => Wait::Slots,
         })
+    }
+
+    /// Whether no attempt is running or being fetched.
+    pub(super) fn is_at_rest(&self) -> bool {
+        self.ledger.attempts().len() == self.releases.unfetched()
     }
 
     fn is_ahead_of_client(&self) -> bool {

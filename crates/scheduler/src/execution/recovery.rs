@@ -196,7 +196,7 @@ impl QueryExecution {
                 let positions = moved.get(&blocks.exchange).filter(|_| !(is_shared && has_built));
                 positions.is_some_and(|it| is_copied() || it.range(read).next().is_some())
             };
-            !self.releases.is_collecting(*id)
+            !self.releases.has_finished(attempt.slice, *id)
                 && entry.reads.iter().any(|exchange| moved.contains_key(exchange))
                 && blocks_of(&entry.stage.fragment, &entry.stage.slices[attempt.slice].slice)
                     .any(needs)

@@ -116,7 +116,8 @@ impl QueryExecution {
         self.suspicions.raised += 1;
         for (id, attempt) in self.attempts_on(worker) {
             // One that is being collected will not report again, and a copy's original may move.
-            let may_resume = !self.releases.is_collecting(id) && !is_copier(attempt.stage);
+            let may_resume =
+                !self.releases.has_finished(attempt.slice, id) && !is_copier(attempt.stage);
             if reason == DiscardReason::WorkerSilent && may_resume {
                 self.ledger.suspend(id);
                 self.suspicions.suspended.insert(id);

@@ -263,6 +263,9 @@ impl World {
                     None => {}
                 }
             }
+            Order::Discard { query, attempt, exchange } if state.is_open(query, worker) => {
+                state.outputs.remove(&(query, attempt, exchange));
+            }
             Order::Close { query } if state.is_open(query, worker) => {
                 state.outputs.retain(|key, _| key.0 != query)
             }
