@@ -39,6 +39,8 @@ pub(super) struct Member {
     pub draining: bool,
     /// In how many rounds in a row its live worker has given no inventory.
     pub inventories_missed: u32,
+    /// The last that it missed says nothing of the disk, since the call did not get through.
+    pub is_unreachable: bool,
     /// How often it has begun a run or stopped serving, and of how many of these the catalog knows.
     pub changes: u64,
     pub changes_recorded: u64,
@@ -159,6 +161,7 @@ impl DiskRegistry {
                 silent: false,
                 draining: false,
                 inventories_missed: 0,
+                is_unreachable: false,
                 changes: earlier.map_or(0, |it| it.changes) + 1,
                 changes_recorded: 0,
                 reconciled: false,
@@ -229,9 +232,10 @@ impl Member {
         self.reconciled && self.is_reviewed || self.ahead.is_some()
     }
 
-    fn state(&self) -> WorkerState {
+    fn state(&self, unreachable: WorkerState) -> WorkerState {
         match self {
             Self { ahead: Some(_), .. } => WorkerState::Ahead,
+            _ if self.has_failed() && !self.retiring && self.is_unreachable => unreachable,
             _ if self.has_failed() && !self.retiring => WorkerState::DiskFailed,
             _ if !self.has_joined() => WorkerState::Joining,
             Self { retiring: true, is_needed: false, .. } => WorkerState::Retired,
@@ -286,11 +290,21 @@ impl Storage {
     pub fn workers(&self) -> Vec<WorkerRow> {
         let mut workers = self.look_at_workers();
         let disk_registry = self.0.disk_registry.borrow();
+        let is_cut_off = |worker: &&WorkerRow| {
+            let member = disk_registry.members.get(&worker.disk.id);
+            worker.state == WorkerState::CutOff
+                || member.is_some_and(|it| it.has_failed() && it.is_unreachable)
+        };
+        // If most cannot be called, the fault is hardly theirs.
+        let unreachable = match 2 * workers.iter().filter(is_cut_off).count() > workers.len() {
+            true => WorkerState::Silent,
+            false => WorkerState::CutOff,
+        };
         for worker in &mut workers {
             let Some(member) = disk_registry.members.get(&worker.disk.id) else { continue };
             (worker.stored_files, worker.stored_bytes) = (member.files, member.bytes);
             if worker.state == WorkerState::Active {
-                worker.state = member.state();
+                worker.state = member.state(unreachable);
             }
         }
         workers

@@ -22,6 +22,7 @@ use pivotwell_protocol::{
 use pivotwell_replication::{
     DiskState, Epochs, Fate, FileState, LocalRecord, Plan, Presence, ReplicaSet, Survey, Transfer,
 };
+use pivotwell_transport::flight::stuck;
 
 use super::Storage;
 use super::disk_registry::{DiskRegistry, MOST_MISSED_INVENTORIES, Member};
@@ -58,7 +59,7 @@ struct Asked {
     /// Their workers have said that they cannot list them.
     unreadable: BTreeSet<DiskId>,
     /// They were waited for in vain.
-    unanswered: BTreeSet<DiskId>,
+    unanswered: BTreeMap<DiskId, Error>,
     /// They may have a file's last copy. `None` if this round has not looked.
     last_holders: Option<BTreeSet<DiskId>>,
 }
@@ -113,11 +114,13 @@ impl Storage {
                 (disk, self.take_inventory(&member.holder, keeper, &manifests).await)
             });
         let (mut inventories, mut unreadable, mut unanswered) =
-            <(BTreeMap<_, _>, BTreeSet<_>, BTreeSet<_>)>::default();
+            <(BTreeMap<_, _>, BTreeSet<_>, BTreeMap<_, _>)>::default();
         for (disk, answer) in join_all(asking).await {
             match answer {
                 Some(Ok(FileReply::Inventory(it))) => drop(inventories.insert(disk, it)),
-                Some(Err(error)) if says_nothing_of_the_disk(&error) => _ = unanswered.insert(disk),
+                Some(Err(error)) if says_nothing_of_the_disk(&error) => {
+                    _ = unanswered.insert(disk, error)
+                }
                 Some(_) => _ = unreadable.insert(disk),
                 None => {}
             }
@@ -261,14 +264,22 @@ impl Storage {
                     member.missed_since.get_or_insert_with(Instant::now);
                     let before = asked.members.get(disk);
                     let stayed = before.is_some_and(|it| it.live && it.changes == member.changes);
-                    let missed = asked.unreadable.contains(disk) || asked.unanswered.contains(disk);
+                    let unanswered = asked.unanswered.get(disk);
+                    let missed = asked.unreadable.contains(disk) || unanswered.is_some();
+                    if missed {
+                        member.is_unreachable = unanswered.is_some_and(|it| *it != stuck());
+                    }
                     if stayed && missed && !member.has_failed() {
                         member.inventories_missed = match asked.unreadable.contains(disk) {
                             true => MOST_MISSED_INVENTORIES,
                             false => member.inventories_missed + 1,
                         };
                         if member.has_failed() {
-                            tracing::error!(worker = member.holder.name, "a disk has failed");
+                            let worker = &member.holder.name;
+                            match member.is_unreachable {
+                                true => tracing::warn!(worker, "a worker answers no call"),
+                                false => tracing::error!(worker, "a disk has failed"),
+                            }
                             member.changes += 1;
                             disk_registry.version += 1;
                         }

@@ -1,0 +1,32 @@
+"""What an operator is told of workers, disks and readiness is true."""
+
+from harness import disks, namespaces
+from harness.cluster import Cluster, wait_until
+from harness.web import ask
+from tests.bugs.test_recovery import RECOVER, back_up, lose_catalog
+from tests.bugs.test_storage import error_of, run, small_cluster
+from tests.checker import network
+from tests.test_operations import scrape
+
+ONE_FILE = "CREATE TABLE t AS SELECT 1 AS n"
+
+
+def await_states(cluster: Cluster, *states: str) -> None:
+    def are_shown() -> bool:
+        found = disks.worker_states(cluster)
+        assert "disk failed" not in found.values()
+        return tuple(found.get(it.name) for it in cluster.workers) == states
+
+    wait_until(are_shown, f"the workers to be {states}")
+
+
+def test_big3_a_worker_that_cannot_be_called_has_no_failed_disk(tmp_path):
+    network.require()
+    with namespaces.private(), small_cluster(tmp_path, workers=3) as cluster:
+        run(cluster, ONE_FILE)
+        with network.port_closed(cluster.workers[0]):
+            await_states(cluster, "cut off", "active", "active")
+            with network.port_closed(cluster.workers[1]):
+                await_states(cluster, "silent", "silent", "active")
+        await_states(cluster, "active", "active", "active")
+        assert "a disk has failed" not in cluster.log_of(cluster.coordinator)
