@@ -30,3 +30,15 @@ def test_big3_a_worker_that_cannot_be_called_has_no_failed_disk(tmp_path):
                 await_states(cluster, "silent", "silent", "active")
         await_states(cluster, "active", "active", "active")
         assert "a disk has failed" not in cluster.log_of(cluster.coordinator)
+
+
+def test_ops8_a_coordinator_with_a_stale_catalog_is_not_ready(tmp_path):
+    with small_cluster(tmp_path, workers=3) as cluster:
+        backup = back_up(cluster)
+        run(cluster, ONE_FILE)
+        lose_catalog(cluster, backup)
+        address = cluster.addresses["http"]
+        assert error_of(cluster, "SELECT n FROM t").sqlstate == "55000"
+        assert [ask(address, it).status for it in ("/health", "/ready")] == [200, 503]
+        run(cluster, RECOVER)
+        wait_until(lambda: ask(address, "/ready").status == 200, "it to be ready")

@@ -18,6 +18,8 @@ use super::{Site, VERSION};
 
 /// A scheduler that has not stepped for this long is stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
+/// A proof that is under way, as just after a start, only delays a query.
+const FOR_A_PROOF: Duration = Duration::from_secs(2);
 
 type Verdict = (StatusCode, Json<Value>);
 
@@ -28,10 +30,14 @@ pub async fn health(State(site): State<Site>) -> Reply<Verdict> {
 
 /// Fails whenever a query sent here now could not run.
 pub async fn ready(State(site): State<Site>) -> Reply<Verdict> {
-    let verdict = site.blocking(|site| {
+    let storage = &site.engine.storage;
+    let is_proven = storage.believes_catalog()
+        || matches!(tokio::time::timeout(FOR_A_PROOF, storage.await_proof()).await, Ok(Ok(_)));
+    let verdict = site.blocking(move |site| {
         Ok(examine(site, |workers| match site.catalog.refresh() {
             Err(_) => Some("the catalog cannot be read"),
             Ok(()) if workers == 0 => Some("no worker is active"),
+            Ok(()) if !is_proven => Some("the catalog is not proven current"),
             Ok(()) => site.engine.peers.check_fitness().err().map(|_| "it is cut off from workers"),
         }))
     });
