@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pivotwell_catalog::Catalog;
-use pivotwell_protocol::{Bytes, CommitId, DiskId, Holder, Mount, ReplicaStatus, Result};
+use pivotwell_protocol::{
+    Bytes, CommitId, DiskId, Holder, Mount, ReplicaStatus, Result, count_zones,
+};
 use pivotwell_replication::{Epochs, History, ReplicaSet};
 use pivotwell_sql::system::{WorkerRow, WorkerState};
 
@@ -26,6 +28,8 @@ pub(super) struct DiskRegistry {
     pub version: u64,
     /// The latest with which the disks have been compared.
     pub epochs: Epochs,
+    /// How many zones a file's copies must be in, as of the last round.
+    pub zones_needed: usize,
 }
 
 #[derive(Clone)]
@@ -127,6 +131,12 @@ impl DiskRegistry {
         let writable =
             self.members.values().filter(|it| it.serves() && !it.draining && !it.retiring);
         writable.map(|member| member.holder.clone()).collect()
+    }
+
+    /// Whether its workers are in several zones, and those of only one may be given copies.
+    pub fn lacks_a_zone(&self) -> bool {
+        self.members.values().any(|it| it.holder.zone.is_some())
+            && count_zones(self.writable().iter().map(Arc::as_ref)) < self.zones_needed
     }
 
     /// Says whether anything has changed.

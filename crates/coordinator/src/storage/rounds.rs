@@ -323,6 +323,7 @@ impl Storage {
         let last_holders: Option<BTreeSet<_>> =
             asked.last_holders.as_ref().map(|disks| disks.iter().filter_map(name_of).collect());
         self.0.disk_registry.send_modify(|disk_registry| {
+            disk_registry.zones_needed = super::zones::needed(&asked.members, manifests, set);
             for (disk, member) in &mut disk_registry.members {
                 member.former_name = asked.former_name(&member.holder, manifests, set);
                 let answered =
