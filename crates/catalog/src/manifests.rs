@@ -179,6 +179,11 @@ impl Catalog {
         }
         Ok(Arc::clone(&shown))
     }
+
+    /// As they were last read, which may be long ago.
+    pub fn last_manifests(&self) -> Arc<Manifests> {
+        Arc::clone(&self.0.manifests.0.lock())
+    }
 }
 
 fn catch_up(db: &Transaction, old: &Manifests) -> Result<Manifests> {

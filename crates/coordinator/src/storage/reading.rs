@@ -66,9 +66,30 @@ impl StoredFiles for Storage {
         if members.values().any(|member| !member.serves()) {
             self.list_open_writes()?;
         }
-        let (manifests, writable) =
-            (self.0.catalog.manifests()?, self.0.disk_registry.borrow().writable());
-        let zones = count_zones(writable.iter().map(Arc::as_ref));
+        Ok(self.count_short(&members, &*self.0.catalog.manifests()?))
+    }
+}
+
+impl Storage {
+    /// Of all tables. While the catalog is away, it goes by the files that were last read there.
+    pub fn files_under_replicated(&self) -> u64 {
+        let counts = self.under_replicated().unwrap_or_else(|_| {
+            let members = self.0.disk_registry.borrow().members.clone();
+            self.count_short(&members, &self.0.catalog.last_manifests())
+        });
+        counts.values().sum()
+    }
+
+    fn count_short(
+        &self,
+        members: &BTreeMap<DiskId, Member>,
+        manifests: &Manifests,
+    ) -> BTreeMap<String, u64> {
+        let zones = {
+            let disk_registry = self.0.disk_registry.borrow();
+            let writable = count_zones(disk_registry.writable().iter().map(Arc::as_ref));
+            writable.max(disk_registry.zones_needed)
+        };
         let has_zones = members.values().any(|member| member.holder.zone.is_some());
         let mut counts = BTreeMap::new();
         for manifest in manifests.tables.values() {
@@ -87,11 +108,9 @@ impl StoredFiles for Storage {
                 *counts.entry(manifest.name.clone()).or_default() += short;
             }
         }
-        Ok(counts)
+        counts
     }
-}
 
-impl Storage {
     /// Returns once enough disks have spoken for the catalog to be believed.
     pub(super) async fn await_disks(&self) -> Result<()> {
         if self.0.driver.file_locations.reporting_since().is_none() {

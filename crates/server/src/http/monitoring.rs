@@ -8,7 +8,6 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use pivotwell_sql::system::WorkerState;
-use pivotwell_sql::tables::StoredFiles;
 use pivotwell_transport::monitoring::OPEN_METRICS;
 use serde_json::{Value, json};
 
@@ -61,9 +60,7 @@ fn examine(site: &Site, further: impl FnOnce(usize) -> Option<&'static str>) -> 
 
 pub async fn metrics(State(site): State<Site>) -> Reply<impl IntoResponse> {
     let text = site.blocking(|Site { engine, .. }| {
-        if let Ok(short) = StoredFiles::under_replicated(&engine.storage) {
-            engine.metrics.files_under_replicated.set(short.values().sum::<u64>() as i64);
-        }
+        engine.metrics.files_under_replicated.set(engine.storage.files_under_replicated() as i64);
         Ok(engine.metrics.encode(&engine.driver, &engine.storage.workers()))
     });
     let text = text.await?;

@@ -1,0 +1,13 @@
+# led18: `pivotwell_files_under_replicated` stayed 0 while the database was down
+
+**How it showed.** With the database down, one of two holders was killed. The gauge stayed 0.
+
+**Found by** an independent test of the others' leads.
+
+**Cause.** The count first tells the catalog which disks have gone. When that failed, the gauge kept its old value.
+
+**Fix.** The gauge then counts by the manifests that were last read, and the disks that serve now.
+
+**Cost.** None.
+
+**Tests.** `test_led18_…` in `tests/bugs/test_reports.py`.
