@@ -7,6 +7,7 @@ import pytest
 from harness import disks
 from harness.cluster import Cluster, Node, wait_until
 from tests.bugs.faulty_disk import during, with_faulty_disks
+from tests.bugs.test_recovery import back_up
 from tests.bugs.test_storage import error_of, run, small_cluster
 
 ONE_COPY = "CREATE TABLE t WITH (copies = 1) AS SELECT 1 AS n"
@@ -90,3 +91,17 @@ def test_rec16_a_held_cursor_keeps_its_own_files_if_they_are_dropped_around_the_
             worker.kill()
         assert set(disks.copy_counts([it for it in cluster.workers if it not in leaving])) >= files
         assert reader.execute("MOVE ALL IN c").statusmessage == f"MOVE {rows}"
+
+
+def test_ops6_the_files_of_a_backup_do_with_the_workers_that_stay(tmp_path):
+    short = "SELECT sum(files_under_replicated) FROM system.tables"
+    with small_cluster(tmp_path, workers=3) as cluster:
+        run(cluster, "CREATE TABLE t WITH (copies = 3) AS SELECT 1 AS n")
+        (kept,) = disks.copy_counts(cluster.workers)
+        back_up(cluster)
+        run(cluster, "CREATE OR REPLACE TABLE t WITH (copies = 1) AS SELECT * FROM t")
+        for staying in (2, 1):
+            begin_to_retire(cluster, cluster.workers[staying])
+            wait_for_state(cluster, cluster.workers[staying], "retired")
+            assert disks.copy_counts(cluster.workers[:staying])[kept] == staying
+        wait_until(lambda: run(cluster, short) == [(0,)], "no file to be short")

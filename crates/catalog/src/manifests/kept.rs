@@ -4,6 +4,8 @@
 //! They stay in a manifest until nothing needs them, so they are repaired, moved and counted like
 //! any other. A write's are in a manifest of its own, which has a negative id and was born dropped.
 
+use std::collections::BTreeSet;
+
 use pivotwell_protocol::{Error, Result, SqlState, TableTarget, WriteId, WrittenFile};
 
 use super::changes::add;
@@ -19,12 +21,29 @@ impl Manifests {
         self.tables.get(&manifest_id(write)).into_iter().flat_map(|it| it.entries())
     }
 
+    /// How many workers have a disk that is meant to hold copies, whether or not they answer.
+    pub fn staying_workers(&self) -> usize {
+        let staying = self.disks.values().filter(|it| !it.retiring && !it.is_given_up);
+        BTreeSet::from_iter(staying.map(|it| &it.holder.name)).len()
+    }
+
     /// Whether `entry` of `manifest` was out of its table by `revision`, and is in no kept backup.
     pub fn is_spent(&self, manifest: &Manifest, entry: &Entry, revision: u64) -> bool {
         entry.replaced.or(manifest.dropped).is_some_and(|left| {
             left <= revision
                 && !self.backups.iter().any(|it| *it.start() < left && entry.added <= *it.end())
         })
+    }
+}
+
+impl Manifest {
+    /// How many copies `entry` should have. A file that is only kept does with one on each of the
+    /// `staying_workers`, since no statement can lower its count.
+    pub fn copies_of(&self, entry: &Entry, staying_workers: usize) -> usize {
+        match entry.replaced.or(self.dropped) {
+            Some(_) => self.layout.copies.min(staying_workers.max(1)),
+            None => self.layout.copies,
+        }
     }
 }
 

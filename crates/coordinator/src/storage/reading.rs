@@ -91,10 +91,10 @@ impl Storage {
             writable.max(disk_registry.zones_needed)
         };
         let has_zones = members.values().any(|member| member.holder.zone.is_some());
-        let mut counts = BTreeMap::new();
+        let (mut counts, staying_workers) = (BTreeMap::new(), manifests.staying_workers());
         for manifest in manifests.tables.values() {
-            let copies = manifest.layout.copies;
             let is_short = |entry: &&Entry| {
+                let copies = manifest.copies_of(entry, staying_workers);
                 let holders = entry.holders.iter().filter_map(|disk| members.get(disk));
                 let serving = holders.filter(|it| it.serves()).map(|it| &*it.holder);
                 match serving.clone().count() {

@@ -549,13 +549,14 @@ fn file_states<'a>(
     epochs: &'a Epochs,
     revision: u64,
 ) -> impl Iterator<Item = ((i64, &'a Entry), FileState<'a>)> {
+    let staying_workers = manifests.staying_workers();
     manifests.tables.iter().flat_map(move |(&table, manifest)| {
         let oldest_read = epochs.oldest_read(table);
         manifest.entries().map(move |entry| {
             let state = FileState {
                 id: entry.id,
                 size: entry.description.size,
-                copies: manifest.layout.copies,
+                copies: manifest.copies_of(entry, staying_workers),
                 holders: &entry.holders,
                 tended: entry.changed <= revision,
                 // A write may yet commit with the holders that it knows of.
