@@ -20,7 +20,7 @@ def begin_to_retire(cluster: Cluster, worker: Node) -> None:
     run(cluster, f"ALTER WORKER '{worker.name}' RETIRE")
 
 
-def wait_for_state(cluster: Cluster, worker: Node, state: str) -> None:
+def wait_for_state(cluster: Cluster, worker: Node, state: str | None) -> None:
     wait_until(lambda: disks.worker_states(cluster).get(worker.name) == state, f"it to be {state}")
 
 
@@ -105,3 +105,21 @@ def test_ops6_the_files_of_a_backup_do_with_the_workers_that_stay(tmp_path):
             wait_for_state(cluster, cluster.workers[staying], "retired")
             assert disks.copy_counts(cluster.workers[:staying])[kept] == staying
         wait_until(lambda: run(cluster, short) == [(0,)], "no file to be short")
+
+
+@pytest.mark.parametrize("catalog", ["sqlite", "postgres"])
+def test_led12_a_worker_stays_retired_on_an_empty_folder_until_it_is_resumed(tmp_path, catalog):
+    with small_cluster(tmp_path, workers=3, catalog=catalog) as cluster:
+        worker = cluster.workers[0]
+        begin_to_retire(cluster, worker)
+        wait_for_state(cluster, worker, "retired")
+        worker.kill()
+        wait_for_state(cluster, worker, None)
+        cluster.restart(worker, empty_disk=True)
+        wait_for_state(cluster, worker, "retired")
+        for number in range(4):
+            run(cluster, f"CREATE TABLE t{number} AS SELECT 1 AS n")
+        assert not run(cluster, f"{LISTED} AND name = '{worker.name}'")
+        run(cluster, f"ALTER WORKER '{worker.name}' RESUME")
+        wait_for_state(cluster, worker, "active")
+        run(cluster, "CREATE TABLE t WITH (copies = 3) AS SELECT 1 AS n")

@@ -9,9 +9,13 @@ use std::sync::Arc;
 
 use pivotwell_protocol::{DiskId, Error, Holder, Identity, Result, SqlState, WriteId, WrittenFile};
 
-use super::REVISION;
 use super::kept::release;
+use super::{Manifests, REVISION};
 use crate::{Catalog, Transaction, values};
+
+/// A new disk of a retired worker is retired too.
+const ADD_DISK: &str = "INSERT INTO disks
+    VALUES ($1, $2, $3, (SELECT coalesce(max(retiring), 0) FROM disks WHERE name = $2), $4)";
 
 /// Says that a write has seen all its copies, at some time after `revision`.
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,10 +59,20 @@ pub(crate) fn check<'a>(
 /// Lists these disks, as changed at `revision`.
 pub(crate) fn note_present(db: &Transaction, disks: &[Arc<Holder>], revision: u64) -> Result<()> {
     db.execute_each(
-        "INSERT INTO disks VALUES ($1, $2, $3, 0, $4) ON CONFLICT (id) DO UPDATE SET changed = $4",
+        &format!("{ADD_DISK} ON CONFLICT (id) DO UPDATE SET changed = $4"),
         disks.iter().map(|it| values![it.disk.0 as i64, it.name, it.address, revision]),
     )
     .map(drop)
+}
+
+impl Manifests {
+    /// Also of a disk that has yet to be listed.
+    pub fn is_retiring(&self, holder: &Holder) -> bool {
+        match self.disks.get(&holder.disk) {
+            Some(known) => known.retiring,
+            None => self.disks.values().any(|it| it.retiring && it.holder.name == holder.name),
+        }
+    }
 }
 
 impl Catalog {
@@ -66,8 +80,7 @@ impl Catalog {
     pub fn note_disks(&self, seen: &[Arc<Holder>], gone: &[DiskId]) -> Result<()> {
         self.revise(|db, revision| {
             db.execute_each(
-                "INSERT INTO disks VALUES ($1, $2, $3, 0, $4)
-                 ON CONFLICT (id) DO UPDATE SET name = $2, address = $3",
+                &format!("{ADD_DISK} ON CONFLICT (id) DO UPDATE SET name = $2, address = $3"),
                 seen.iter().map(|it| values![it.disk.0 as i64, it.name, it.address, revision]),
             )?;
             let gone = gone.iter().map(|disk| values![disk.0 as i64]);

@@ -334,7 +334,7 @@ impl Storage {
                     self.0.review_wanted.notify_one();
                     disk_registry.version += 1;
                 }
-                member.retiring = manifests.disks.get(disk).is_some_and(|known| known.retiring);
+                member.retiring = manifests.is_retiring(&member.holder);
                 member.is_needed = held.contains_key(disk)
                     || set.contains(&member.holder.name)
                     || last_holders.as_ref().is_none_or(|it| it.contains(&member.holder.name));
@@ -351,7 +351,7 @@ impl Storage {
         let all: BTreeSet<_> = members.keys().chain(manifests.disks.keys()).collect();
         let states = all.into_iter().map(|disk| {
             let (member, known) = (members.get(disk), manifests.disks.get(disk));
-            let name = member.map(|it| &it.holder.name).or(known.map(|it| &it.holder.name));
+            let holder = member.map(|it| &it.holder).or(known.map(|it| &it.holder));
             let missed_since = member.and_then(|it| it.missed_since).unwrap_or(self.0.started);
             let presence = match inventories.get_mut(disk) {
                 Some(it) => {
@@ -359,12 +359,12 @@ impl Storage {
                     Presence::Present(Inventory { copies, ..it.clone() })
                 }
                 // Its worker has come back with another disk.
-                None if name.is_some_and(|name| in_use.contains(name)) => Presence::Gone,
+                None if holder.is_some_and(|it| in_use.contains(&it.name)) => Presence::Gone,
                 None if unreadable.contains(disk) => Presence::Gone,
                 None if missed_since.elapsed() < self.0.repair_after => Presence::Away,
                 None => Presence::Gone,
             };
-            let retiring = known.is_some_and(|known| known.retiring);
+            let retiring = holder.is_some_and(|it| manifests.is_retiring(it));
             let failed =
                 member.and_then(|it| it.failed_at).is_some_and(|at| at.elapsed() < EXCLUDED);
             let failing = failed || member.is_some_and(|it| it.draining);
