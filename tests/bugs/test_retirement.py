@@ -1,5 +1,7 @@
 """A worker that is `retired` can be removed, and nothing is lost."""
 
+import os
+import signal
 import time
 
 import pytest
@@ -7,6 +9,7 @@ import pytest
 from harness import disks
 from harness.cluster import Cluster, Node, wait_until
 from tests.bugs.faulty_disk import during, with_faulty_disks
+from tests.bugs.test_histories import add_worker
 from tests.bugs.test_recovery import back_up
 from tests.bugs.test_storage import error_of, run, small_cluster
 
@@ -123,3 +126,19 @@ def test_led12_a_worker_stays_retired_on_an_empty_folder_until_it_is_resumed(tmp
         run(cluster, f"ALTER WORKER '{worker.name}' RESUME")
         wait_for_state(cluster, worker, "active")
         run(cluster, "CREATE TABLE t WITH (copies = 3) AS SELECT 1 AS n")
+
+
+def test_ops12_a_replica_that_drains_waits_to_hand_over(tmp_path):
+    """While one of two replicas is paused, the set cannot take the new worker in."""
+    with small_cluster(tmp_path) as cluster:
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        paused, leaving = cluster.workers
+        paused.pause()
+        wait_for_state(cluster, paused, "silent")
+        wait_for_state(cluster, add_worker(cluster, "new", tmp_path / "new"), "active")
+        os.kill(leaving.pid, signal.SIGTERM)
+        time.sleep(2 * SETTLING_SECONDS)
+        paused.resume()
+        wait_until(lambda: not leaving.alive, "it to leave")
+        assert "drained" in cluster.log_of(leaving)
+        assert run(cluster, "CREATE VIEW w AS SELECT 1") == []

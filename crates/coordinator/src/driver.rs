@@ -265,7 +265,7 @@ impl Driver {
         self.post(Message::Coordinators(coordinators));
     }
 
-    /// If one of these workers drains, it is not let go for a few seconds.
+    /// If one of these workers drains, it is not let go. One that only restarts is, after a few seconds.
     pub fn keep_catalog_replicas(&self, workers: BTreeSet<String>) {
         self.scheduler.lock().keep_catalog_replicas(workers);
     }

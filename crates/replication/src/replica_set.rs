@@ -147,6 +147,25 @@ impl ReplicaSet {
             .then_some(next)
     }
 
+    /// Whether the draining workers must stay until the set has changed: those that serve are no quorum
+    /// without them, and would be one of the next set, with the help of those that are `coming`.
+    pub fn awaits_handover(&self, candidates: &[Candidate], coming: impl Fn(&str) -> bool) -> bool {
+        let mut hoped = candidates.to_vec();
+        for it in hoped.iter_mut().filter(|it| coming(&it.replica.worker)) {
+            if matches!(it.availability, Availability::Away | Availability::Overdue) {
+                it.availability = Availability::Serving;
+            }
+        }
+        let serves = |all: &[Candidate], worker: &str| {
+            let mut serving = all.iter().filter(|it| it.availability == Availability::Serving);
+            serving.any(|it| it.replica.worker == worker)
+        };
+        let next = Self { members: self.wanted(&hoped), previous: Vec::new() };
+        !self.is_quorum(|it| serves(candidates, it))
+            && !next.members.is_empty()
+            && next.is_quorum(|it| serves(&hoped, it))
+    }
+
     /// The set to go on with, if an administrator says that this worker is gone for good.
     pub fn without(&self, worker: &str) -> Option<Self> {
         let mut rest = self.clone();
@@ -246,6 +265,24 @@ mod tests {
         ] {
             let is_quorum = set(members, previous).is_quorum(|it| holders.contains(it));
             assert_eq!(is_quorum, expected, "{holders} of {members} and {previous}");
+        }
+    }
+
+    #[test]
+    fn ops12_a_drain_waits_only_for_a_handover_that_is_needed_and_can_come() {
+        for (members, previous, workers, coming, expected) in [
+            ("w1 w2", "", &[("w1", Draining), ("w2", Serving), ("w3", Away)][..], "w3", true),
+            ("w1 w2", "", &[("w1", Draining), ("w2", Overdue), ("w3", Serving)], "w2", true),
+            ("w2 w3", "w1 w2", &[("w1", Draining), ("w2 w3", Serving)], "", true),
+            ("a1 b1", "", &[("a1", Draining), ("b1", Serving), ("a2", Away)], "a2", true),
+            ("a1 b1", "", &[("a1", Draining), ("b1", Serving), ("b2", Away)], "b2", false),
+            ("w1 w2", "", &[("w1", Draining), ("w2", Serving), ("w3", Overdue)], "", false),
+            ("w1 w2 w3", "", &[("w1", Draining), ("w2 w3", Serving), ("w4", Away)], "w4", false),
+            ("w1 w2 w3", "", &[("w1 w2 w3", Draining)], "", false),
+        ] {
+            let awaits = set(members, previous)
+                .awaits_handover(&candidates(workers), |it| coming.contains(it));
+            assert_eq!(awaits, expected, "{members} with {workers:?}");
         }
     }
 

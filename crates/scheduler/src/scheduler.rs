@@ -9,7 +9,7 @@ use std::time::Duration;
 use pivotwell_planner::Capacity;
 use pivotwell_protocol::profile::{DiscardReason, Profile, Progress};
 use pivotwell_protocol::{
-    Error, Hello, Order, Payer, QueryId, Report, SqlState, Term, Totals, UserLimits, WorkerId,
+    Error, Hello, Order, Payer, QueryId, Report, SqlState, Term, Totals, UserLimits, Wear, WorkerId,
 };
 
 use crate::admission::{Admission, Elsewhere, Limits, Wait};
@@ -334,8 +334,10 @@ impl Scheduler {
         const FOR_A_HANDOVER: Duration = Duration::from_secs(5);
         let drained = self.workers.iter().filter(|&(id, it)| {
             let elapsed = self.now.saturating_sub(it.draining_since);
+            // One that is leaving for good has a deadline of its own.
+            let is_wanted_back = it.wear != Wear::None && elapsed > FOR_A_HANDOVER;
             it.draining
-                && (elapsed > FOR_A_HANDOVER || !self.catalog_replicas.contains(&it.hello.name))
+                && (is_wanted_back || !self.catalog_replicas.contains(&it.hello.name))
                 && restarts::may_leave(it, elapsed, || {
                     reliance(&self.running, &self.workers, id, self.now)
                 })

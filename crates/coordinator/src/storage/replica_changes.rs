@@ -43,11 +43,18 @@ impl Storage {
         }
     }
 
-    /// Keeps a replica that drains from leaving before it has had the chance to hand over.
+    /// Keeps a replica that drains from leaving before it has had the chance to hand over, and
+    /// while it would take the quorum with it.
     fn hold_replicas(&self, set: &ReplicaSet) {
+        let candidates = self.candidates(set, None);
         let held = {
             let disk_registry = self.0.disk_registry.borrow();
-            let may_leave = |it: &Member| it.draining && it.is_reviewed;
+            let is_coming = |it: &str| disk_registry.disk_of(it).is_some_and(Member::is_coming);
+            let is_awaited = set.awaits_handover(&candidates, is_coming);
+            let may_leave = |it: &Member| {
+                let is_of_no_help = it.has_failed() || it.ahead.is_some();
+                it.draining && (is_of_no_help || it.is_reviewed && !is_awaited)
+            };
             let held = set.workers().filter(|it| !disk_registry.disk_of(it).is_some_and(may_leave));
             held.map(str::to_owned).collect()
         };
