@@ -226,14 +226,15 @@ pub fn start(engine: Arc<Engine>, id: u64) -> Result<()> {
 /// Hands over its queries for good, and adopts no more.
 pub fn retire(engine: &Engine) {
     engine.peers.adopt_no_more();
-    hand_over(engine);
+    hand_over(engine, |_| true);
 }
 
 /// Leaves the queries that can be taken over to the other coordinators, if there are any.
-fn hand_over(engine: &Engine) {
+fn hand_over(engine: &Engine, may_go: impl Fn(&Owned) -> bool) {
     if engine.peers.has_others() {
         let recoverable = engine.driver.terms.all().into_iter().filter(|owned| owned.recoverable);
-        recoverable.for_each(|owned| engine.driver.stop(&owned, Error::taken_over()));
+        let going = recoverable.filter(|owned| may_go(owned));
+        going.for_each(|owned| engine.driver.stop(&owned, Error::taken_over()));
     }
 }
 
@@ -332,7 +333,7 @@ impl Rounds {
         let alive = self.engine.peers.alive().into_iter();
         self.engine.driver.introduce(alive.map(|it| (it.member.name, it.member.address)).collect());
         if cut_off {
-            hand_over(&self.engine);
+            hand_over(&self.engine, |owned| !owned.is_tied.load(Relaxed));
         }
     }
 

@@ -94,6 +94,8 @@ pub struct Session {
     pub sends_arrow: bool,
     /// Its protocol writes an answer as its [`Answer::copy_options`] say.
     pub copies_out: bool,
+    /// Its client is known to take a query that is refused here to another coordinator.
+    pub tries_others: bool,
     variables: Variables,
     /// What `RESET` goes back to.
     at_startup: Variables,
@@ -184,6 +186,7 @@ impl Session {
             has_effects: false,
             sends_arrow: false,
             copies_out: false,
+            tries_others: false,
             variables,
             at_startup,
             is_stateless: false,

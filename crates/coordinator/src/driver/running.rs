@@ -61,6 +61,11 @@ impl Receipts {
         self.owned.recoverable
     }
 
+    /// See [`Owned::is_tied`].
+    pub fn set_tied(&self, is_tied: bool) {
+        self.owned.is_tied.store(is_tied, Relaxed);
+    }
+
     /// If the query can be taken over: where the page ends that has the row after the first `rows`.
     pub fn page_end(&self, rows: u64) -> Option<u64> {
         self.page_after(rows).map(|(end, _)| end)

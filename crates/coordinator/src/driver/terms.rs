@@ -32,6 +32,8 @@ pub struct Owned {
     pub hides_rows: AtomicBool,
     /// It can be taken over.
     pub recoverable: bool,
+    /// Its client would lose its answer or its transaction if it were sent to another coordinator.
+    pub is_tied: AtomicBool,
     pub stopped: StopReason,
     /// Somebody has asked for its end, which must also reach it before it is with the scheduler.
     pub cancelled: CancellationToken,
@@ -111,6 +113,7 @@ impl Terms {
             rows_written: Mutex::default(),
             hides_rows: AtomicBool::new(false),
             recoverable,
+            is_tied: AtomicBool::new(term == Term::first(term.query)),
             stopped,
             cancelled,
         });

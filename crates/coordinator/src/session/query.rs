@@ -2,6 +2,7 @@
 //! the history before it is planned, so one that fails or is cancelled there has a row too.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -118,10 +119,12 @@ impl Session {
         parameters: Vec<Parameter>,
         recoverable: bool,
     ) -> Result<(SchemaRef, Source, Option<Record>)> {
-        if recoverable && statement.place() == Some(Place::Cluster) {
+        let is_tied = !self.tries_others || self.in_transaction();
+        if recoverable && !is_tied && statement.place() == Some(Place::Cluster) {
             self.engine.peers.check_fitness()?;
         }
         let record = self.record(statement, text, recoverable).await?;
+        record.iter().for_each(|it| it.owned.is_tied.store(is_tied, Relaxed));
         let (request, late) =
             (self.request_for_client(statement, parameters), LateRecord::default());
         let starting = async {

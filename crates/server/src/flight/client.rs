@@ -66,6 +66,11 @@ impl Client {
         self.library == Library::Shell
     }
 
+    /// Drivers take no query to another coordinator when one refuses it.
+    pub fn tries_others(self) -> bool {
+        self.library == Library::Shell
+    }
+
     /// ADBC has one transaction at a time. It expects a prepared statement to run in that, wherever it
     /// was prepared.
     pub fn is_adbc(self) -> bool {

@@ -15,6 +15,7 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::Server;
 use super::call::{Call, Ran};
+use super::client::Client;
 use super::contract::{Progress, ResultId};
 use super::pass::{Carried, Record};
 use super::results::{Delivery, Start};
@@ -93,6 +94,7 @@ impl FlightSession {
         mut at_startup: Vec<(String, String)>,
         mut carried: Carried,
         record: Record,
+        client: Client,
     ) -> Result<Self> {
         let engine = &server.engine;
         let _seat = engine.listeners.seat(&identity)?;
@@ -103,7 +105,7 @@ impl FlightSession {
         carried.headers.extend(at_startup.iter().cloned());
         let headers = Mutex::new(carried.headers.clone());
         let mut session = Session::new(engine.clone(), identity.clone(), at_startup)?;
-        session.sends_arrow = true;
+        (session.sends_arrow, session.tries_others) = (true, client.tries_others());
         let is_uninformed = carried.is_uninformed.into();
         carried.restore(&mut session)?;
         let left =
@@ -162,6 +164,10 @@ impl FlightSession {
         let headers = self.headers.lock().clone();
         let is_uninformed = self.is_uninformed.load(Relaxed);
         Carried { headers, is_uninformed, ..self.left.lock().0.clone() }
+    }
+
+    pub fn in_transaction(&self) -> bool {
+        self.left.lock().0.transaction.is_some()
     }
 
     /// With the changes of its open transaction.

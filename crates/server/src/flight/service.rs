@@ -287,6 +287,8 @@ impl Service {
             .find(&self.flight_session.identity, position.result)
             .inspect(|it| results.renew(it));
         let delivery = self.find(position).await?;
+        let is_tied = confirmations.is_none() || self.flight_session.in_transaction();
+        delivery.receipts.iter().for_each(|it| it.set_tied(is_tied));
         let messages = results.read(delivery, position.bookmark(), confirmations);
         self.notes.read.get_or_init(|| permit);
         Ok(messages.map_err(move |error| status(position.result.failure(error))).boxed())

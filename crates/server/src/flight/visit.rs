@@ -206,7 +206,8 @@ impl Visit {
         let mut present = self.flight_session.lock();
         // It may hold the last connection that its user may have.
         present.take_if(|flight_session| flight_session.activity.terminated.is_cancelled());
-        let flight_session = FlightSession::new(&self.server, identity, settings, carried, record)?;
+        let flight_session =
+            FlightSession::new(&self.server, identity, settings, carried, record, client)?;
         self.logged_in.cancel();
         Ok(present.insert(Arc::new(flight_session)).clone())
     }

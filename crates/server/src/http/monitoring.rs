@@ -36,8 +36,10 @@ pub async fn ready(State(site): State<Site>) -> Reply<Verdict> {
         Ok(examine(site, |workers| match site.catalog.refresh() {
             Err(_) => Some("the catalog cannot be read"),
             Ok(()) if workers == 0 => Some("no worker is active"),
-            Ok(()) if !is_proven => Some("the catalog is not proven current"),
-            Ok(()) => site.engine.peers.check_fitness().err().map(|_| "it is cut off from workers"),
+            Ok(()) if site.engine.peers.check_fitness().is_err() => {
+                Some("it is cut off from workers")
+            }
+            Ok(()) => (!is_proven).then_some("the catalog is not proven current"),
         }))
     });
     Ok(verdict.await?)
