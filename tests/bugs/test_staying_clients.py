@@ -34,3 +34,25 @@ def test_rec6_a_driver_is_served_by_a_coordinator_that_lacks_most_workers(tmp_pa
             time.sleep(3)
         it.release()
         assert [int(client.communicate()[0]) for client in (earlier, later)] == [GATED_ROWS] * 2
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"INSERT INTO t {COUNT}",
+        f"BEGIN; INSERT INTO t VALUES ({GATED_ROWS}); EXPLAIN ANALYZE {COUNT}; COMMIT",
+    ],
+    ids=["write", "transaction"],
+)
+def test_rec5_the_shell_waits_out_a_pause_for_what_cannot_move(tmp_path, script):
+    with stage(tmp_path, workers=3, coordinators=2) as it:
+        assert it.run("CREATE TABLE t (n BIGINT)") == []
+        it.gate.is_open.value = 0
+        with Shell(it.cluster.coordinators, script) as shell:
+            wait_until(lambda: it.gate.has_held.value, "the statement")
+            it.owner.pause()
+            time.sleep(4)
+            it.owner.resume()
+            it.release()
+            list(shell.rows(str))
+        assert it.run("SELECT n FROM t") == [(GATED_ROWS,)]

@@ -45,6 +45,8 @@ pub const USER_HEADER: &str = "user";
 pub const BETWEEN_TOKEN_AND_SESSION: char = '~';
 /// Has that last part, for a client that must log in again.
 pub const SESSION_HEADER: &str = "pivotwell-session";
+/// Comes with a pass while the session has a transaction open, which would end with its connection.
+pub const TRANSACTION_HEADER: &str = "pivotwell-transaction";
 
 const ERROR_TRAILER: &str = "pivotwell-error-bin";
 /// Clients refuse trailers of more than 8 KiB, and a status may triple each byte.

@@ -24,7 +24,9 @@ use tonic::{Code, Status};
 
 use super::call::Notes;
 use super::client::Client;
-use super::contract::{BETWEEN_TOKEN_AND_SESSION, SESSION_HEADER, USER_HEADER, malformed, status};
+use super::contract::{
+    BETWEEN_TOKEN_AND_SESSION, SESSION_HEADER, TRANSACTION_HEADER, USER_HEADER, malformed, status,
+};
 use super::flight_session::FlightSession;
 use super::incoming::Allowance;
 use super::outgoing::{Permitted, permit};
@@ -129,6 +131,9 @@ impl Visit {
         }
         if let Some(pass) = pass(&token, &carried?).filter(|_| !(is_put && client.has_pass)) {
             response.headers_mut().insert(AUTHORIZATION, pass);
+            if flight_session.in_transaction() {
+                response.headers_mut().insert(TRANSACTION_HEADER, HeaderValue::from_static("open"));
+            }
         }
         Ok(response)
     }
