@@ -7,10 +7,12 @@ from harness.cluster import Cluster
 from harness.preload import preloading
 from tests.bugs.test_storage import small_cluster
 
+FAULTS = "UNREADABLE", "FROZEN", "ONE_OPEN", "ONE_SYNC"
+
 
 def with_faulty_disks(folder: Path, hung: str = "worker-0", **options) -> Cluster:
     environment = preloading(Path(__file__).with_suffix(".c"), folder)
-    environment |= {fault: str(folder / fault) for fault in ("UNREADABLE", "HUNG")}
+    environment |= {fault: str(folder / fault) for fault in FAULTS}
     return small_cluster(folder, environment=environment | {"HUNG_FOLDER": f"/{hung}/"}, **options)
 
 

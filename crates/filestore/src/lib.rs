@@ -13,6 +13,7 @@ mod absence;
 mod catalog_replica;
 mod copying;
 mod folder;
+mod hangs;
 mod last_commit;
 mod reader;
 mod scrub;
@@ -37,6 +38,7 @@ use tokio::runtime::Handle;
 
 use crate::folder::Folder;
 pub use crate::folder::stored_bytes;
+use crate::hangs::HangDetector;
 pub use crate::throttle::Busy;
 use crate::throttle::Throttle;
 
@@ -49,6 +51,7 @@ pub struct FileStore(Arc<Shared>);
 
 struct Shared {
     folder: Folder,
+    hangs: Arc<HangDetector>,
     run: u64,
     peers: Client,
     /// Its threads wait for the disk, and its sockets for other workers.
@@ -75,7 +78,8 @@ impl FileStore {
         let folder = Folder::open(dir, worker, budget).map_err(unusable)?;
         let throttle = Arc::new(Throttle::new(background_rate));
         let (run, unanswered) = (rand::random(), Mutex::default());
-        let shared = Arc::new(Shared { folder, run, peers, network, throttle, unanswered });
+        let hangs = HangDetector::start(&network);
+        let shared = Arc::new(Shared { folder, hangs, run, peers, network, throttle, unanswered });
         scrub::start(Arc::downgrade(&shared)).map_err(unusable)?;
         Ok(Self(shared))
     }
@@ -107,8 +111,17 @@ impl FileStore {
         self.0.throttle.busy()
     }
 
-    /// Runs work that waits for the disk.
+    /// Runs brief work that waits for the disk.
     async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Folder) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let hangs = self.0.hangs.clone();
+        self.long_on_disk(move |folder| hangs.time(|| work(folder))).await
+    }
+
+    /// The same for work that may take long on a disk that is well.
+    async fn long_on_disk<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Folder) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {

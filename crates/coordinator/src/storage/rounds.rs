@@ -38,6 +38,8 @@ const EXCLUDED: Duration = Duration::from_secs(2);
 const BETWEEN_SALVAGES: Duration = Duration::from_secs(60);
 /// A round waits this long for any disk, whatever else it has to do.
 const FOR_A_SLOW_DISK: Duration = Duration::from_secs(3);
+/// While copies are being made, a round waits only this long for a disk that has already failed.
+const FOR_A_FAILED_DISK: Duration = Duration::from_millis(100);
 
 struct Pause {
     least: Duration,
@@ -85,8 +87,9 @@ struct Call {
 
 impl Storage {
     pub(super) async fn run_rounds(self) {
+        let mut is_copying = false;
         loop {
-            let cost = self.round().await.unwrap_or_else(|error| {
+            let cost = self.round(&mut is_copying).await.unwrap_or_else(|error| {
                 tracing::warn!(%error, "stored files could not be looked after");
                 Duration::ZERO
             });
@@ -99,8 +102,8 @@ impl Storage {
         }
     }
 
-    /// Returns how long it computed for.
-    async fn round(&self) -> Result<Duration> {
+    /// Returns how long it computed for. It tells the next round whether it `is_copying`.
+    async fn round(&self, is_copying: &mut bool) -> Result<Duration> {
         let (proven, keeper) = (self.0.catalog.proven_period(), self.is_keeper());
         let preparing = self.blocking(move |storage| {
             let members = storage.record_disks()?;
@@ -109,9 +112,14 @@ impl Storage {
         });
         let (members, revision, manifests) = preparing.await?;
         let underway = self.0.underway.lock().clone();
+        let hurries = std::mem::replace(is_copying, !underway.is_empty());
         let asking =
             members.iter().filter(|(_, member)| member.live).map(async |(&disk, member)| {
-                (disk, self.take_inventory(&member.holder, keeper, &manifests).await)
+                let asking = self.take_inventory(&member.holder, keeper, &manifests);
+                match hurries && member.has_failed() {
+                    true => (disk, clock::timeout(FOR_A_FAILED_DISK, asking).await.flatten()),
+                    false => (disk, asking.await),
+                }
             });
         let (mut inventories, mut unreadable, mut unanswered) =
             <(BTreeMap<_, _>, BTreeSet<_>, BTreeMap<_, _>)>::default();
@@ -152,6 +160,7 @@ impl Storage {
                 join_all(calls.into_values().map(|call| self.make_call(call, &remember))).await;
             }
         }
+        *is_copying |= more || !transfers.is_empty();
         for (transfer, target, file) in transfers {
             self.0.underway.lock().insert(transfer);
             tokio::spawn(self.clone().transfer(transfer, target, file));
