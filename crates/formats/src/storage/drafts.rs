@@ -19,9 +19,11 @@ use super::Object;
 use crate::write::Draft;
 use pivotwell_runtime::failure::raise;
 
-/// The least that S3 takes. It takes at most 10,000 parts, so they grow as they get many.
+/// The least that S3 takes.
 const PART_BYTES: usize = 5 << 20;
-const PARTS_OF_ONE_SIZE: usize = 250;
+/// Some stores want all parts equal. S3 takes at most 10,000, so those after these must grow.
+const EQUAL_PARTS: usize = 5000;
+const PARTS_OF_ONE_SIZE: usize = 64;
 /// One part is filled while another is sent.
 pub const UPLOAD_BYTES: usize = 2 * PART_BYTES;
 
@@ -186,7 +188,7 @@ impl Upload {
     }
 
     fn part_bytes(&self) -> usize {
-        PART_BYTES * (1 + self.parts / PARTS_OF_ONE_SIZE)
+        PART_BYTES * (1 + self.parts.saturating_sub(EQUAL_PARTS) / PARTS_OF_ONE_SIZE)
     }
 
     /// Starts to send what has been filled, once the part before it is there.

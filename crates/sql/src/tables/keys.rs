@@ -142,7 +142,7 @@ impl Lister<'_> {
             if page_token.is_none() || objects.len() < seen {
                 return Ok(objects);
             }
-            let ends = objects.first().zip(objects.last());
+            let ends = objects.first().zip(objects.last()).filter(|_| are_in_order(&objects));
             let cuts = ends.map(|(a, z)| cuts(a.location.as_ref(), z.location.as_ref(), prefix));
             let mut cuts = cuts.unwrap_or_default();
             cuts.retain(|cut| end.is_none_or(|end| cut.as_str() < end));
@@ -166,8 +166,13 @@ impl Lister<'_> {
         let _turn = self.pages.acquire().await;
         self.seams.lock().extend(from.offset.clone());
         let page = self.place.page(prefix, from).await?;
-        let last = page.result.objects.last().filter(|_| page.page_token.is_some());
-        self.seams.lock().extend(last.map(|it| it.location.to_string()));
+        if page.page_token.is_some() {
+            // In no order, the folder of any key may go on in the next page.
+            let objects = &page.result.objects;
+            let ends =
+                objects.iter().rev().take(if are_in_order(objects) { 1 } else { usize::MAX });
+            self.seams.lock().extend(ends.map(|it| it.location.to_string()));
+        }
         Ok(page)
     }
 
@@ -278,6 +283,12 @@ impl Lister<'_> {
     fn location_of(&self, folder: &str) -> String {
         format!("s3://{}/{}", self.place.bucket, folder.trim_end_matches('/'))
     }
+}
+
+/// A directory bucket lists in no order, and cannot start after a key. Empty objects are left out,
+/// since the key of a folder's mark has lost its slash.
+fn are_in_order(objects: &[ObjectMeta]) -> bool {
+    objects.iter().filter(|it| it.size > 0).is_sorted_by_key(|it| &it.location)
 }
 
 /// The keys of the empty objects that have others beneath them.
