@@ -110,7 +110,14 @@ impl Folder {
         Ok(folder)
     }
 
-    /// Makes all but the copies, also if the disk has been emptied under the running worker.
+    /// For a disk that has been emptied under the running worker.
+    fn lay_out_again(&self) -> io::Result<()> {
+        // The tables may be on a disk of their own, and must not fail with the other.
+        self.path.parent().inspect(|dir| drop(WORKER.reclaim(dir)));
+        self.lay_out()
+    }
+
+    /// Makes all but the copies.
     fn lay_out(&self) -> io::Result<()> {
         fs::create_dir_all(self.path.join(DRAFTS))?;
         self.overwrite(IDENTITY, &format!("{}\n", self.disk))?;
@@ -152,7 +159,7 @@ impl Folder {
 
     fn note_commit(&self, commit: CommitId, replica_set: &[String]) -> io::Result<File> {
         if !self.path.join(IDENTITY).exists() {
-            self.lay_out()?;
+            self.lay_out_again()?;
         }
         self.last_commit.lock().advance(commit, replica_set)
     }
@@ -204,7 +211,7 @@ impl Folder {
 
     pub fn incoming(&self) -> io::Result<Incoming> {
         let create = || NamedTempFile::new_in(self.path.join(DRAFTS));
-        let file = create().or_else(|_| self.lay_out().and_then(|()| create()))?;
+        let file = create().or_else(|_| self.lay_out_again().and_then(|()| create()))?;
         Ok(Incoming { file, space: self.budget.keep(Bytes(0)) })
     }
 
