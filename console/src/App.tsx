@@ -58,8 +58,8 @@ function TopBar({ overview, reachable }: { overview: Overview; reachable: boolea
     mutationFn: () => post("logout"),
     onSuccess: announceLogout,
   });
-  const { workers_active: active, workers_silent: silent } = overview;
-  const health = !reachable || active === 0 ? "bad" : silent > 0 ? "warn" : "good";
+  const { workers_active: active, workers_silent: silent, workers_lost: lost } = overview;
+  const health = !reachable || active === 0 ? "bad" : silent + lost.length > 0 ? "warn" : "good";
   return (
     <>
       <header className="top">
@@ -77,6 +77,7 @@ function TopBar({ overview, reachable }: { overview: Overview; reachable: boolea
         <Link href="/workers" className={`health ${health}`}>
           {reachable ? plural(active, "worker") : "The coordinator cannot be reached"}
           {reachable && silent > 0 && `, ${exact(silent)} silent`}
+          {reachable && lost.length > 0 && `, ${exact(lost.length)} lost`}
         </Link>
         {!overview.open && (
           <>

@@ -11,6 +11,8 @@ export interface Overview {
   version: string;
   workers_active: number;
   workers_silent: number;
+  /** The names of those that went without a drain, and are neither back nor retired. */
+  workers_lost: string[];
 }
 
 export type QueryState = "queued" | "running" | "finished" | "failed" | "cancelled";

@@ -277,6 +277,10 @@ impl Driver {
         leaving.map(|it| it.hello.name.clone()).collect()
     }
 
+    pub fn lost_workers(&self) -> BTreeSet<String> {
+        self.scheduler.lock().lost_workers()
+    }
+
     pub fn active_workers(&self) -> usize {
         self.scheduler.lock().workers().filter(|it| it.liveness == Liveness::Active).count()
     }

@@ -41,6 +41,8 @@ pub struct Scheduler {
     restarts: Restarts,
     /// By name, the workers that must hand a replica of the catalog over before they leave.
     catalog_replicas: BTreeSet<String>,
+    /// The names of the workers that last went without a drain. They may be back.
+    vanished: BTreeSet<String>,
     now: Duration,
     /// When there last was an active worker, or nothing to wait for one.
     served_at: Duration,
@@ -319,10 +321,19 @@ impl Scheduler {
     }
 
     fn remove_worker(&mut self, worker: WorkerId, actions: &mut Vec<Action>) {
-        if self.workers.remove(worker).is_some() {
+        if let Some(Worker { hello, draining, .. }) = self.workers.remove(worker) {
+            match draining {
+                true => self.vanished.remove(&hello.name),
+                false => self.vanished.insert(hello.name),
+            };
             actions.push(Action::Disconnect { worker });
             self.with_each_query(actions, |execution, cx| execution.do_without(cx, worker));
         }
+    }
+
+    /// The names of those that have gone without a drain, and are not back.
+    pub fn lost_workers(&self) -> BTreeSet<String> {
+        &self.vanished - &self.workers().map(|it| it.hello.name.clone()).collect()
     }
 
     pub fn keep_catalog_replicas(&mut self, workers: BTreeSet<String>) {

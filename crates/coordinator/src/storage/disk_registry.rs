@@ -1,6 +1,6 @@
 //! Which worker has which disk, and whether what is on it has been compared with the catalog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -318,6 +318,13 @@ impl Storage {
             }
         }
         workers
+    }
+
+    /// The names of the workers that have gone without a drain, and are neither back nor retired.
+    pub fn lost_workers(&self) -> BTreeSet<String> {
+        let known = self.0.catalog.last_manifests();
+        let retired = known.disks.values().filter(|it| it.retiring);
+        &self.0.driver.lost_workers() - &retired.map(|it| it.holder.name.clone()).collect()
     }
 
     /// Whether what is on the disk has been compared with the catalog.

@@ -63,6 +63,7 @@ fn examine(site: &Site, further: impl FnOnce(usize) -> Option<&'static str>) -> 
 pub async fn metrics(State(site): State<Site>) -> Reply<impl IntoResponse> {
     let text = site.blocking(|Site { engine, .. }| {
         engine.metrics.files_under_replicated.set(engine.storage.files_under_replicated() as i64);
+        engine.metrics.workers_lost.set(engine.storage.lost_workers().len() as i64);
         Ok(engine.metrics.encode(&engine.driver, &engine.storage.workers()))
     });
     let text = text.await?;
@@ -75,9 +76,10 @@ pub async fn overview(
     UnprovenVisitor(identity): UnprovenVisitor,
 ) -> Reply<Json<Value>> {
     let counting = site.blocking(|site| {
-        Ok([WorkerState::Active, WorkerState::Silent].map(|it| workers_in(site, it)))
+        let counts = [WorkerState::Active, WorkerState::Silent].map(|it| workers_in(site, it));
+        Ok((counts, site.engine.storage.lost_workers()))
     });
-    let [active, silent] = counting.await?;
+    let ([active, silent], lost) = counting.await?;
     Ok(Json(json!({
         "account": identity.account.map(|it| it.to_string()).unwrap_or_default(),
         "user": identity.name,
@@ -86,6 +88,7 @@ pub async fn overview(
         "version": VERSION,
         "workers_active": active,
         "workers_silent": silent,
+        "workers_lost": lost,
     })))
 }
 
