@@ -122,6 +122,17 @@ def test_what_cannot_be_divided_spills(large, name):
     assert large.check(SPILLING[name], **settings).record.bytes_spilled > 0
 
 
+def test_n31_a_join_that_spills_and_then_fails_is_in_the_log(large):
+    """Only the giant key divides by zero."""
+    sql = """SELECT sum(length(a.text || b.text) / (a.id + b.skewed))
+        FROM facts a FULL JOIN facts b ON a.id = b.skewed"""
+    with large.cluster.connect() as db:
+        db.execute("SET pivotwell.adaptive = off; SET pivotwell.join_order = written")
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            db.execute(sql)
+        assert db.execute("SELECT kind FROM system.adaptations").fetchall() == [("spill",)]
+
+
 @pytest.mark.parametrize("name", FITTING)
 def test_more_data_than_memory(large, name):
     large.check(FITTING[name])

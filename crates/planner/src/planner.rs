@@ -338,6 +338,13 @@ impl Planner {
             && (overflows || stage.overflowed || !counts.joins.is_empty())
     }
 
+    /// An attempt's join has gone on on disk. Its stage may have been stopped since.
+    pub fn spilled(&mut self, id: StageId, join: JoinId, bytes: Bytes) -> Vec<Command> {
+        self.begin_event();
+        self.record_spill(id, join, bytes);
+        self.answer()
+    }
+
     /// An attempt that has not committed, and perhaps never will, has counted this much.
     pub fn progress(&mut self, id: StageId, slice: usize, counts: &Counts) -> Vec<Command> {
         if !self.is_news(id, slice, counts) {

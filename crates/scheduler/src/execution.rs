@@ -18,7 +18,7 @@ use pivotwell_planner::{Command, Planner};
 use pivotwell_protocol::profile::{AttemptOutcome, DiscardReason, Profile, Progress};
 use pivotwell_protocol::{
     Adaptation, AttemptId, Counts, Error, Failure, Finished, Order, Payer, PlanVersion, Result,
-    Term, Totals, WorkerId,
+    Term, Totals, Usage, WorkerId,
 };
 
 pub use self::placement::{Placing, WORKERS_CONSIDERED};
@@ -211,6 +211,18 @@ impl QueryExecution {
         &mut self.trace.expenses
     }
 
+    /// Takes what a worker has used, also for attempts that have failed or were dismissed.
+    pub fn used(&mut self, cx: &mut Context<'_>, worker: WorkerId, usage: Usage) {
+        for &(_, stage, ref attempt) in &usage.attempts {
+            for &(join, bytes) in &attempt.spilled_joins {
+                if self.planner.is_new_spill(stage, join) {
+                    self.enter(cx, &Entry::Spilled { stage, join, bytes });
+                }
+            }
+        }
+        self.trace.expenses.used(worker, usage);
+    }
+
     /// Notes what the query does until the next step. Returns for how long it has waited for nothing
     /// but its client, if it does.
     pub fn note_activity(&mut self, now: Duration, slots: u32) -> Option<Duration> {
@@ -243,6 +255,9 @@ impl QueryExecution {
             }
             Entry::Refused { join, needed, available } => {
                 self.consult(cx, |planner| planner.refused(join, needed, available));
+            }
+            Entry::Spilled { stage, join, bytes } => {
+                self.consult(cx, |planner| planner.spilled(stage, join, bytes));
             }
             Entry::Committed { commit, ref address, ref finished } => {
                 self.committed(cx, commit, address, finished)

@@ -246,9 +246,9 @@ impl Scheduler {
                 let probes = self.workers.note_links(worker, &heartbeat.links).into_iter();
                 actions.extend(probes.map(|(worker, order)| Action::Send { worker, order }));
                 for (query, usage) in heartbeat.usage {
-                    if let Some(execution) = self.running.get_mut(&query) {
-                        execution.expenses().used(worker, usage);
-                    }
+                    self.with_query(query, actions, |execution, cx| {
+                        execution.used(cx, worker, usage)
+                    });
                 }
                 for (query, error) in heartbeat.evicted {
                     self.with_query(query, actions, |execution, _| execution.fail(error));
@@ -270,7 +270,7 @@ impl Scheduler {
                 {
                     let used = outcome.as_ref().map(|it| it.counts.busy).unwrap_or_default();
                     self.with_query(query, actions, |execution, cx| {
-                        execution.expenses().used(worker, *usage);
+                        execution.used(cx, worker, *usage);
                         execution.ended(cx, attempt, outcome);
                         execution.expenses().reported(attempt);
                     });

@@ -212,6 +212,26 @@ fn a_worker_that_wakes_after_a_pivot_cannot_add_rows() {
 }
 
 #[test]
+fn n31_the_spill_of_an_attempt_that_a_pivot_dismissed_is_logged_once() {
+    use pivotwell_protocol::{AttemptUsage, Usage};
+
+    let [first, second, third] = WORKERS;
+    let mut story = Story::in_mid_probe();
+    let (refused, dismissed) = (story.take(first), [second, third].map(|it| (it, story.take(it))));
+    let join = refused.fragment.joins().next().unwrap().id;
+    let refusal = Failure::Refused { join, needed: Bytes(1), available: Bytes(0) };
+    story.end(first, &refused, Err(refusal));
+    for (worker, Task { attempt, stage, .. }) in dismissed {
+        let used = AttemptUsage { spilled_joins: vec![(join, Bytes(9))], ..Default::default() };
+        let usage = Usage { attempts: vec![(attempt, stage, used)], ..Usage::default() }.into();
+        let outcome = Err(Failure::Cancelled);
+        let report = Report::Ended { query: QUERY, attempt, outcome, usage };
+        story.step(Event::Reported { worker, report });
+        assert_eq!(story.pivots, [PivotKind::BroadcastToShuffle, PivotKind::Spill]);
+    }
+}
+
+#[test]
 fn a_silent_workers_slice_commits_once() {
     let [first, second, sleeper] = WORKERS;
     let mut story = Story::in_mid_probe();
