@@ -64,7 +64,7 @@ use pg_catalog::Assignment;
 use prepared::Prepared;
 pub use prepared::{duplicate_statement, no_statement};
 use query::PLAN_COLUMN;
-pub use quotas::{Account, Amounts, Charge, SMALL_MESSAGE_BYTES, exceeded};
+pub use quotas::{Account, Amounts, Charge, GrowingCharge, SMALL_MESSAGE_BYTES, exceeded};
 pub use resume::{TIME_TO_RETURN, adopt, orphaned, remind};
 use statement::Command;
 pub use statement::Statement;
@@ -225,6 +225,13 @@ impl Session {
     /// `bytes` are those that it holds besides its rows.
     pub fn charge_cursor(&self, bytes: usize) -> Result<Charge> {
         self.account.charge_cursor(bytes, &self.engine.quotas.limits(&self.identity.name))
+    }
+
+    /// Makes charges for parameters that are being decoded, on any thread.
+    pub fn charge_parameters(&self) -> impl Fn() -> GrowingCharge + use<> {
+        let (account, limits) =
+            (self.account.clone(), self.engine.quotas.limits(&self.identity.name));
+        move || GrowingCharge::new(account.clone(), limits)
     }
 
     pub fn charge_prepared(&self, bytes: usize) -> Result<Charge> {

@@ -145,9 +145,9 @@ impl Connection {
                 }
             }
         }
-        let mut values: Vec<Parameter> = (types.iter().zip(formats).zip(&bind.parameters))
-            .map(|((of, format), bytes)| parameters::decode(of, format, bytes.as_deref()))
-            .collect::<Result<_>>()?;
+        let given = types.into_iter().zip(formats).zip(bind.parameters);
+        let given = given.map(|((of, format), bytes)| (of, format, bytes)).collect();
+        let mut values = parameters::decode_all(&self.session, given).await?;
         keep_open(&mut values, &are_settled);
         let statement = prepared.statement.clone();
         statement.iter().try_for_each(|statement| self.session.check_usable(Some(statement)))?;
