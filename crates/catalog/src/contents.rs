@@ -44,7 +44,7 @@ pub struct Written {
 pub(crate) enum Meaning {
     Nothing,
     Table(i64),
-    View(View),
+    View(Arc<View>),
 }
 
 pub(crate) type Revise = Box<dyn Fn(&Table) -> Result<Table> + Send + Sync>;
@@ -83,7 +83,7 @@ pub(crate) enum Edit {
         wanted: bool,
     },
     CreateView {
-        view: View,
+        view: Arc<View>,
         replace: bool,
     },
     DropView {

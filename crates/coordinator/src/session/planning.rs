@@ -225,6 +225,7 @@ impl Planning {
             self.tables.clone(),
             &self.inputs.viewer.identity,
         );
+        conversation.tables.promised_views = self.snapshot.as_ref().map(|it| it.views());
         conversation.tables.listings.clone_from(&self.listings);
         Conversation { planning: Some(self), ..conversation }
     }

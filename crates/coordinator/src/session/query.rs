@@ -196,7 +196,6 @@ impl Session {
             cursors: self.cursors.keys().cloned().collect(),
             times: self.start_times(),
             shows_zeros,
-            promised_views: self.snapshot().map(|snapshot| snapshot.views()),
             assignments: Arc::default(),
         };
         Planning {

@@ -125,12 +125,12 @@ impl Request {
         let mut pinned = self.pin().await?;
         let reads = pinned.views.reads(&pinned.state, &mut pinned.query).await?;
         // The types in a view's plan are provisional.
-        let stored = self.host.tables.views()?;
         let reads = reads.into_iter().map(|(name, schema)| {
-            let columns = views::columns_of(stored.get(&name).map_or(&schema, |it| &it.schema));
-            (name, columns)
+            let stored = self.host.tables.view(&name)?;
+            Ok((name, views::columns_of(stored.as_ref().map_or(&schema, |it| &it.schema))))
         });
-        Ok((self.plan(pinned).await?.schema, reads.collect()))
+        let reads = reads.collect::<Result<_>>()?;
+        Ok((self.plan(pinned).await?.schema, reads))
     }
 
     /// Sends its rows to the coordinator, as fast as that takes them.
@@ -270,11 +270,9 @@ impl Request {
         if !self.viewer.variables.finds_public() {
             access::check_qualified(&query)?;
         }
-        if let Some(promised) = &self.viewer.promised_views {
-            transaction::check_views(&query, promised, &*tables.views()?)?;
-        }
+        transaction::check_views(&query, tables)?;
         let mut views =
-            views::used_by(&mut query, &*tables.views()?, &users, &self.viewer.identity)?;
+            views::used_by(&mut query, &|name| tables.view(name), &users, &self.viewer.identity)?;
         let mut named = pg_catalog::Named::default();
         if self.is_for_workers() {
             pg_catalog::fold_settings(&mut query);

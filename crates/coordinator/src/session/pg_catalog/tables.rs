@@ -232,7 +232,7 @@ fn classes(snapshot: &Snapshot) -> Columns {
     let all = || snapshot.relations.values();
     let kind_and_method = |relation: &Relation| match relation {
         Relation { key: Some(_), .. } => ("i", BTREE),
-        Relation { definition: Some(_), .. } => ("v", 0),
+        Relation { is_view: true, .. } => ("v", 0),
         _ => ("r", HEAP),
     };
     vec![

@@ -18,7 +18,7 @@ use pivotwell_protocol::{Error, File, Identity, Result};
 use serde::Serialize;
 
 use super::filter::Filter;
-use super::{Changes, Link, Listings, Outline, Pin, Question, Reply, Scans, SentQuery};
+use super::{Changes, Link, Listings, Outline, Pin, Question, Reply, Scans, SentQuery, views};
 use crate::lower::Lowered;
 use crate::system;
 use crate::tables::load::NAMELESS;
@@ -49,7 +49,10 @@ pub struct TableServer {
     listed: HashSet<String>,
     lists: Vec<Arc<Vec<ListedFile>>>,
     written: Option<Arc<Table>>,
-    /// Set in a transaction that is repeatable.
+    /// As of the last [`Changes`].
+    views: Arc<Views>,
+    /// These two are set in a transaction that is repeatable.
+    pub promised_views: Option<Arc<Views>>,
     pub listings: Option<Arc<Listings>>,
 }
 
@@ -66,19 +69,27 @@ impl TableServer {
             listed: HashSet::new(),
             lists,
             written,
+            views: Arc::default(),
+            promised_views: None,
             listings: None,
         }
     }
 
     /// It waits for the catalog.
-    pub fn changes(&self, sent: &mut Sent) -> Result<Changes> {
+    pub fn changes(&mut self, sent: &mut Sent) -> Result<Changes> {
         let catalog = self.tables.catalog();
         catalog.refresh()?;
         let (views, users) = (catalog.views()?, catalog.users()?);
         let forget_tables = sent.tables.len() > MOST_TABLES_SENT;
         sent.tables.retain(|_, _| !forget_tables);
-        let (views, users) = (if_new(&views, &mut sent.views), if_new(&users, &mut sent.users));
-        Ok(Changes { views, users, forget_tables })
+        self.views = views;
+        let changed = self.promised_views.as_ref().map(|then| views::changed(then, &self.views));
+        Ok(Changes {
+            forget_views: if_new(&self.views, &mut sent.views).is_some(),
+            changed_in_transaction: changed.unwrap_or_default(),
+            users: if_new(&users, &mut sent.users),
+            forget_tables,
+        })
     }
 
     /// It may use `link` until it returns.
@@ -119,6 +130,8 @@ impl TableServer {
                     .map(|table| Ok(outline(table, catalog.layout(table)?)))
                     .collect::<Result<Vec<_>>>(),
             ),
+            Question::View(name) => encode(Ok(self.views.get(&name))),
+            Question::ViewOutlines => encode(Ok(views::outlines(&self.views))),
             Question::SystemSchemas => encode(system::schemas(&tables).await),
             Question::SystemPage(name, filter) => {
                 let page = system::page(&tables, &name, filter, self.reader.clone()).await;
