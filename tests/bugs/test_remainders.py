@@ -247,9 +247,6 @@ def test_c49_a_subquery_unnests_a_long_array_about_as_quickly_as_a_join(small):
     assert seconds(f"SELECT (SELECT sum(u) FROM unnest(a) u) FROM {rows}") < 10 * joined
 
 
-@known_issue(
-    "each coordinator counts a user's max_spool by itself", fails_with=r"assert \[\] == '53400'"
-)
 def test_c50_max_spool_is_that_of_the_cluster(tmp_path):
     """It also bounds the constants of open queries. Two of these fit, as at one coordinator."""
     endless = (

@@ -63,10 +63,12 @@ pub struct Roll {
 }
 
 impl Roll {
-    /// Whether any query has been taken over, or waits to be.
-    pub fn has_query_in_transit(&self) -> bool {
+    /// Those that have been taken over, or wait to be.
+    pub fn queries_in_transit(&self) -> Vec<QueryId> {
         let alive = |id| self.coordinators.iter().any(|it| it.id == id && it.is_alive());
-        self.queries.iter().any(|it| it.recoverable && (it.term.epoch > 0 || !alive(it.owner)))
+        let is_in_transit =
+            |it: &&Unfinished| it.recoverable && (it.term.epoch > 0 || !alive(it.owner));
+        self.queries.iter().filter(is_in_transit).map(|it| it.term.query).collect()
     }
 }
 
@@ -175,6 +177,12 @@ impl Catalog {
             let parts = db.map(sql, &values![from.query], |row| row.get(0))?;
             Ok(Some((Term { epoch: from.epoch + 1, ..from }, parts)))
         })
+    }
+
+    /// The first part of the query's journal, unless the query has ended.
+    pub fn start_of_journal(&self, query: QueryId) -> Result<Option<bytes::Bytes>> {
+        let sql = "SELECT entries FROM journals WHERE query_id = $1 AND part = 0";
+        self.database().read(|db| db.value(sql, &values![query]))
     }
 
     /// Asks the query's owner, whichever it is, to cancel it. Says whether it was unfinished.

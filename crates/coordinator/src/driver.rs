@@ -45,10 +45,11 @@ use tokio::net::TcpListener;
 use crate::metrics::Labelled;
 use crate::spool::Spool;
 use actor::{Actor, Message};
-pub use eviction::start_eviction;
+pub use eviction::{SpoolUse, start_eviction};
 pub use ordering::Ordering;
 use ordering::allowance;
 use origin::Origin;
+pub use origin::stored_files_of;
 use profile_cache::ProfileCache;
 pub use running::{Receipts, RunningQuery};
 pub use terms::{Owned, Terms};
@@ -71,6 +72,7 @@ pub struct Driver {
     pub terms: Arc<Terms>,
     pub file_locations: Arc<file_locations::FileLocations>,
     pub spool: Spool,
+    spool_use_elsewhere: Arc<Mutex<Vec<SpoolUse>>>,
     tails: Arc<Tails>,
     catalog: Catalog,
     scheduler: Arc<Mutex<Scheduler>>,
@@ -97,6 +99,7 @@ impl Driver {
             terms: Arc::default(),
             file_locations: Arc::default(),
             spool: Spool::new(spool_dir, SPOOL_MEMORY)?,
+            spool_use_elsewhere: Arc::default(),
             tails,
             catalog,
             scheduler: Arc::new(Mutex::new(Scheduler::new(limits))),

@@ -47,6 +47,7 @@ pub struct News {
     signals: Vec<Signal>,
     /// What counts against each user's limits.
     held: HashMap<String, Amounts>,
+    spool_use: Vec<crate::driver::SpoolUse>,
 }
 
 /// The coordinators as of the last round.
@@ -287,6 +288,7 @@ impl Rounds {
         if self.engine.peers.alive().len() > 1 {
             (news.parked, news.signals) = (driver.parked(), self.engine.sessions.outgoing());
             news.held = self.engine.quotas.held();
+            news.spool_use = driver.spool_use();
             // What idle sessions last ran would be most of the news.
             news.sessions = self.engine.sessions.rows();
             news.sessions.iter_mut().filter(|it| !it.is_active).for_each(|it| it.query.clear());
@@ -316,6 +318,8 @@ impl Rounds {
         }
         let held = others.clone().flat_map(|(_, news)| news.held.clone());
         self.engine.quotas.note_elsewhere(held.collect());
+        let spool_use = others.clone().flat_map(|(_, news)| news.spool_use.clone());
+        self.engine.driver.note_spool_use_elsewhere(spool_use.collect());
         let longest_silence = others.clone().map(|(it, _)| it.silence).max();
         let all_heard_at = longest_silence.and_then(|it| Instant::now().checked_sub(it));
         let own = self.engine.driver.active_workers();

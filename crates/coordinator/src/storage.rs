@@ -16,6 +16,7 @@ mod catalog_replicas;
 mod committing;
 mod disk_registry;
 mod giving_up;
+mod in_transit;
 mod late_commits;
 mod local_record;
 mod locating;
@@ -43,6 +44,7 @@ use pivotwell_transport::flight::Client;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use self::disk_registry::{DiskRegistry, Member};
+use self::in_transit::InTransit;
 use self::local_record::LocalRecordFile;
 use self::proof::Finding;
 pub use self::proof::Proof;
@@ -91,6 +93,7 @@ struct Shared {
     review_wanted: Notify,
     writes: Mutex<Writes>,
     listings: Mutex<Listings>,
+    in_transit: Mutex<InTransit>,
     /// Held from the making of a report until it is stored, so that none overtakes a later one.
     reporting: Mutex<()>,
     has_lease: AtomicBool,
@@ -142,6 +145,7 @@ impl Storage {
             looking: Mutex::default(),
             writes,
             listings,
+            in_transit: Mutex::default(),
             reporting,
             has_lease,
             underway,

@@ -36,13 +36,13 @@ impl Storage {
             self.report()?;
         }
         let (epochs, manifests) = (catalog.epochs()?, catalog.manifests()?);
-        // Only a query's first owner pins its files.
-        let has_all_pins = !catalog.roll()?.has_query_in_transit();
+        let mut in_transit = self.0.in_transit.lock();
+        in_transit.catch_up(catalog)?;
         // The replicas must first know which backups are still kept.
-        let may_purge = has_all_pins && catalog.late_commit_wanted().is_none();
+        let may_purge = catalog.late_commit_wanted().is_none();
         let mut ended = Vec::new();
         for (&table, manifest) in &manifests.tables {
-            let oldest_read = epochs.oldest_read(table);
+            let oldest_read = epochs.oldest_read(table).min(in_transit.oldest_read(manifest));
             let is_spent = |entry| manifests.is_spent(manifest, entry, oldest_read);
             let has_spent = match manifest.entries().next() {
                 Some(first) if is_uncommitted(table) => {
