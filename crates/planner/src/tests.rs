@@ -432,3 +432,24 @@ fn a_lookup_in_an_ordered_table_is_one_slice() {
     assert_eq!(read.rows, 471 * ROW_GROUP..472 * ROW_GROUP);
     assert_eq!(story.planner.stages[0].input_rows, 1e8);
 }
+
+#[test]
+#[should_panic(expected = "a recursion has not ended after")]
+fn sec9_an_endless_recursion_fails_before_its_stages_fill_the_coordinator() {
+    let tables = [("seed", 1, 1), ("other", 1, 1)];
+    let mut query = star(&tables);
+    let [own, read, number] = [0, 2, 3].map(ColumnId);
+    query.columns.resize(4, query.columns[0].clone());
+    let step = Relation::Project {
+        input: Box::new(Relation::LastRound { columns: vec![(read, own)] }),
+        columns: vec![(own, pivotwell_protocol::Value::Column(read))],
+    };
+    let (seed, step) = (Box::new(query.root), Box::new(step));
+    query.root = Relation::Recursive { seed, step, columns: vec![own], distinct: None, number };
+    let mut story = Story::of(query, &tables, Settings::default());
+    story.run_until(|it| it.stages.len() > 10);
+    let (stages, finished) = (crate::remainder::MOST_STAGES, story.planner.stages[0].clone());
+    story.planner.stages.resize(stages, finished);
+    story.stages.resize(stages, story.stages[0].clone());
+    story.run_until(|it| it.stages.len() > stages + 10);
+}

@@ -65,6 +65,8 @@ pub enum Order {
         recoverable: bool,
         payer: crate::Payer,
         owners: crate::Owners,
+        /// The least memory that any worker has. What this one writes, that one may have to read.
+        smallest_budget: Bytes,
     },
     /// Replaces any earlier manifest of the same exchange, for the tasks that come after it.
     Seal { query: QueryId, manifest: Arc<Manifest> },
@@ -325,4 +327,7 @@ pub enum Failure {
     /// attempts may be named too.
     #[error(transparent)]
     Fatal(Error),
+    /// Its query has most of this worker's disk, and needs more. Another worker may have the room.
+    #[error(transparent)]
+    Outgrown(Error),
 }

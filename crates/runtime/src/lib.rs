@@ -6,6 +6,7 @@ pub mod disk;
 pub mod exec;
 pub mod failure;
 pub mod hash;
+pub mod holdings;
 pub mod hot_keys;
 pub mod meter;
 pub mod nulls;

@@ -4,6 +4,7 @@
 //! Each part of [`QueryExecution`] owns its state. The decisions that span several parts are in the
 //! modules beneath this one: placement, speculation, suspicion, recovery and takeover.
 
+mod outgrown;
 mod placement;
 mod recovery;
 mod speculation;

@@ -327,6 +327,7 @@ mod tests {
         assert_eq!(link.reports.next().await, Some(beat));
 
         let large = Order::Open {
+            smallest_budget: Default::default(),
             term: Term::first(QueryId(7)),
             program: vec![3; 20 << 20].into(),
             recoverable: false,

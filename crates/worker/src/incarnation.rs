@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use futures::{FutureExt, Stream, StreamExt};
 use pivotwell_containment::Sandbox;
+use pivotwell_exchange::BookkeepingEntry;
 use pivotwell_executor::compile::Progress;
 use pivotwell_executor::program::Program;
 use pivotwell_protocol::{
@@ -84,6 +85,7 @@ struct Query {
     hides_rows: bool,
     open: Arc<OpenQuery>,
     manifests: Arc<HashMap<ExchangeId, Arc<Manifest>>>,
+    manifest_entries: HashMap<ExchangeId, BookkeepingEntry>,
     closed: CancellationToken,
     traffic: Arc<QueryTraffic>,
 }
@@ -156,13 +158,18 @@ impl Incarnation {
     fn take(&mut self, order: Order) -> Result<()> {
         self.notice_displacement()?;
         match order {
-            Order::Open { term, program, recoverable, payer, owners } => {
+            Order::Open { term, program, recoverable, payer, owners, smallest_budget } => {
+                let smallest = memory::Budget::new(smallest_budget.max(memory::SMALLEST_BUDGET), 1);
+                pivotwell_dialect::size::set_portable_row_limit(smallest.row());
                 let user = payer.user.clone();
+                self.node.store.bookkeeping().enroll(term.query, payer.clone());
                 self.node.disk.enroll(term.query, payer);
                 return self.open(term, owners, program, user, recoverable);
             }
-            Order::Seal { query, manifest } => {
-                if let Some(query) = self.queries.get_mut(&query) {
+            Order::Seal { query: id, manifest } => {
+                if let Some(query) = self.queries.get_mut(&id) {
+                    let entry = self.node.store.bookkeeping().charge_manifest(id, &manifest);
+                    query.manifest_entries.insert(manifest.exchange, entry);
                     Arc::make_mut(&mut query.manifests).insert(manifest.exchange, manifest);
                 }
             }
@@ -213,7 +220,16 @@ impl Incarnation {
         let (open, manifests) =
             (Arc::new(OpenQuery::new(program, user, &self.node)), Arc::default());
         let traffic = self.node.peers.traffic.open(term.query);
-        let query = Query { term, recoverable, hides_rows, open, manifests, closed, traffic };
+        let query = Query {
+            term,
+            recoverable,
+            hides_rows,
+            open,
+            manifests,
+            manifest_entries: HashMap::new(),
+            closed,
+            traffic,
+        };
         let earlier = self.queries.insert(term.query, query);
         if let Some(earlier) = earlier {
             self.node.tidy(move |_| drop(earlier));
@@ -230,6 +246,7 @@ impl Incarnation {
         let Some(query) = self.queries.remove(&id) else { return };
         query.closed.cancel();
         self.node.disk.forget(id);
+        self.node.store.bookkeeping().forget(id);
         self.node.terms.leave(query.term, ended);
         self.node.tidy(move |store| {
             if ended || !query.recoverable {
@@ -332,7 +349,7 @@ impl Incarnation {
             pinned: self.node.wear.is_pinned(),
             running: running.collect(),
             links,
-            evicted: self.node.disk.evicted(),
+            evicted: [self.node.disk.evicted(), self.node.store.bookkeeping().evicted()].concat(),
             slow_sources: self.node.peers.slow_sources(),
             usage,
         }))

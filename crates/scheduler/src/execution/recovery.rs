@@ -56,6 +56,10 @@ impl QueryExecution {
         };
         let excluded_before = self.exclusions.count();
         let error = match failure {
+            Failure::Query(error) if error.state == SqlState::OUT_OF_MEMORY => {
+                return self.outgrow_memory(cx, &attempt, error);
+            }
+            Failure::Outgrown(error) => return self.outgrow_disk(cx, &attempt, error),
             Failure::Query(error) => return self.fail(error),
             Failure::Fatal(_) => return self.poison.suspect(&attempt),
             Failure::Refused { join, needed, available } => {
@@ -121,7 +125,13 @@ impl QueryExecution {
         }
     }
 
-    fn count_failure(&mut self, cx: &Context<'_>, attempt: &Attempt, error: Error, most: u32) {
+    pub(super) fn count_failure(
+        &mut self,
+        cx: &Context<'_>,
+        attempt: &Attempt,
+        error: Error,
+        most: u32,
+    ) {
         let Some(failures) = self.ledger.count_failure(attempt) else { return };
         if failures >= most {
             let detail = error.detail.clone().unwrap_or_else(|| {

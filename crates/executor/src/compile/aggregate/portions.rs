@@ -68,7 +68,7 @@ impl PortionExec {
             return Ok(None);
         };
         let with_it = bytes + self.weigh(&batch);
-        if bytes > 0 && with_it > size::row_limit() / 2 {
+        if bytes > 0 && with_it > size::portable_row_limit() / 2 {
             rest.held = Some(batch);
             return Ok(None);
         }
