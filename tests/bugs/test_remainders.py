@@ -217,11 +217,6 @@ def test_c47_any_long_series_is_made_in_batches(small, sql):
     assert outcome(small, f"SELECT count(*) FROM {sql}") == [(3_000_000,)]
 
 
-@known_issue(
-    "mode and array_agg over a large sorted subquery can fail with 53200",
-    fails_with="assert '53200' ==",
-    strict=False,
-)
 @cases(
     mode="mode() WITHIN GROUP (ORDER BY i % 997)",
     drawn="cardinality(array_agg(i + (random() * 0)::int))",
