@@ -7,7 +7,6 @@ import pytest
 
 from harness.cluster import Cluster
 
-
 MIB = 1 << 20
 
 

@@ -1,4 +1,4 @@
-"""When a worker runs out of memory or disk, only the culprit fails, and only if no other has room."""
+"""When a worker runs out of memory or disk, only the culprit fails, if no other has room."""
 
 import contextlib
 import shutil

@@ -12,6 +12,7 @@
 mod actor;
 mod analysis;
 mod eviction;
+mod file_lists;
 mod file_locations;
 mod ordering;
 mod origin;
@@ -72,6 +73,8 @@ pub struct Driver {
     pub terms: Arc<Terms>,
     pub file_locations: Arc<file_locations::FileLocations>,
     pub spool: Spool,
+    /// Locked while a query is admitted.
+    room_for_file_lists: Arc<Mutex<Bytes>>,
     spool_use_elsewhere: Arc<Mutex<Vec<SpoolUse>>>,
     tails: Arc<Tails>,
     catalog: Catalog,
@@ -88,6 +91,7 @@ impl Driver {
         catalog: Catalog,
         id: u64,
         limits: Limits,
+        room_for_file_lists: Bytes,
         spool_dir: PathBuf,
         tails: Arc<Tails>,
         workers: TcpListener,
@@ -99,6 +103,7 @@ impl Driver {
             terms: Arc::default(),
             file_locations: Arc::default(),
             spool: Spool::new(spool_dir, SPOOL_MEMORY)?,
+            room_for_file_lists: Arc::new(room_for_file_lists.into()),
             spool_use_elsewhere: Arc::default(),
             tails,
             catalog,
@@ -136,6 +141,7 @@ impl Driver {
         let owned = self.terms.get(query).ok_or_else(Error::cancelled)?;
         let (capacity, program) = (self.capacity(), lowered.program.encode());
         self.admit_program(&owned, Bytes(program.len() as u64))?;
+        self.admit_file_lists(&owned, &lowered.query)?;
         let outline = lowered.outline;
         if outline.is_some() {
             self.catalog.conceal(query)?;

@@ -27,6 +27,7 @@ mod recovery;
 mod renewal;
 mod replica_changes;
 mod rounds;
+mod shared_making;
 mod writing;
 mod zones;
 
@@ -49,6 +50,7 @@ use self::local_record::LocalRecordFile;
 use self::proof::Finding;
 pub use self::proof::Proof;
 use self::reading::Listings;
+use self::shared_making::SharedMaking;
 use self::writing::Unlisted;
 pub use self::writing::{Write, lost_file};
 use crate::blocking::blocking;
@@ -86,6 +88,8 @@ struct Shared {
     earlier_queries: Mutex<Option<(Period, BTreeSet<QueryId>)>>,
     /// The last that was made for a commit. Held while another is.
     last_record: Mutex<Option<Arc<ReplicaRecord>>>,
+    /// Among a million files, making one takes gigabytes.
+    snapshots: SharedMaking<ReplicaRecord>,
     /// Bounds the snapshots in memory after an upgrade, whose first set has every disk.
     senders: Semaphore,
     /// The latest revision of its own that this coordinator has confirmed.
@@ -132,6 +136,7 @@ impl Storage {
             has_lapsed: AtomicBool::default(),
             earlier_queries: Mutex::default(),
             last_record: Mutex::default(),
+            snapshots: SharedMaking::new(),
             senders: Semaphore::new(2 * MOST_REPLICAS),
             confirmed: Mutex::default(),
             review_wanted: Notify::new(),

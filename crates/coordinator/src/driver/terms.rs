@@ -24,6 +24,8 @@ pub struct Owned {
     pub spooled: Arc<Account>,
     /// The size of its program, which holds its constants.
     pub program_bytes: OnceLock<Bytes>,
+    /// Set if its lists of files are large.
+    pub file_list_bytes: OnceLock<Bytes>,
     /// Set once the scheduler is done with it, which may be long before its client is.
     pub final_totals: OnceLock<Totals>,
     /// Of a write or an export: the rows in its files so far. Its scheduler counts only the files.
@@ -109,6 +111,7 @@ impl Terms {
             began: Instant::now(),
             spooled,
             program_bytes,
+            file_list_bytes: OnceLock::new(),
             final_totals,
             rows_written: Mutex::default(),
             hides_rows: AtomicBool::new(false),

@@ -234,7 +234,10 @@ impl Storage {
         may_reuse: bool,
     ) -> Result<Arc<ReplicaRecord>> {
         let catalog = &self.0.catalog;
-        let make = || catalog.while_proven(|| catalog.replica_record(disk.head)).map(Arc::new);
+        let make = || match disk.head {
+            None => self.snapshot(),
+            head => catalog.while_proven(|| catalog.replica_record(head)).map(Arc::new),
+        };
         let Some(head) = disk.head.filter(|_| may_reuse && !disk.is_suspect()) else {
             return make();
         };
@@ -250,11 +253,15 @@ impl Storage {
         Ok(record)
     }
 
+    fn snapshot(&self) -> Result<Arc<ReplicaRecord>> {
+        let catalog = &self.0.catalog;
+        self.0.snapshots.get(|| catalog.while_proven(|| catalog.replica_record(None)))
+    }
+
     /// Replaces the records of a replica that has many by one snapshot.
     pub(super) async fn shorten_replica(&self, member: &Member) -> Result<()> {
-        let snapshot =
-            self.blocking(|it| it.0.catalog.while_proven(|| it.0.catalog.replica_record(None)));
-        self.send_record(&member.holder, &member.replica, &snapshot.await?).await
+        let snapshot = self.blocking(Self::snapshot);
+        self.send_record(&member.holder, &member.replica, &*snapshot.await?).await
     }
 
     /// `before` is what the disk last said.
