@@ -3,7 +3,7 @@
 //! Every verdict expires, since the trouble may have passed. It lasts twice as long each time, so trouble
 //! that stays costs ever less, and trouble that all workers have comes to exclude them all at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pivotwell_protocol::WorkerId;
@@ -33,6 +33,7 @@ pub struct Exclusions {
     /// Every worker has been excluded once, so the trouble may well be the query's own.
     has_excluded_all: bool,
     complaints: Complaints,
+    filled_disks: BTreeSet<WorkerId>,
 }
 
 impl Exclusions {
@@ -76,6 +77,16 @@ impl Exclusions {
     /// Excludes a worker whose outputs could not be read.
     pub fn exclude_holder(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
         self.exclude_for(cx, worker, FIRST_EXCLUSION_OF_A_HOLDER);
+    }
+
+    /// As [`Self::exclude`], for a worker whose disk the query has filled. That seldom passes soon.
+    pub fn exclude_filled(&mut self, cx: &mut Context<'_>, worker: WorkerId) -> bool {
+        self.filled_disks.insert(worker);
+        self.exclude_for(cx, worker, FIRST_EXCLUSION_OF_A_HOLDER)
+    }
+
+    pub fn has_filled(&self, worker: WorkerId) -> bool {
+        self.filled_disks.contains(&worker)
     }
 
     fn exclude_for(&mut self, cx: &mut Context<'_>, worker: WorkerId, least: Duration) -> bool {

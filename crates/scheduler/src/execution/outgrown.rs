@@ -26,7 +26,10 @@ impl QueryExecution {
 
     /// Goes on without that worker, if there is another.
     pub(super) fn outgrow_disk(&mut self, cx: &mut Context<'_>, attempt: &Attempt, error: Error) {
-        match self.exclusions.exclude(cx, attempt.worker) {
+        // A disk that was full already says nothing of this slice's size.
+        let was_full = self.exclusions.has_filled(attempt.worker);
+        match self.exclusions.exclude_filled(cx, attempt.worker) {
+            true if was_full => {}
             true => self.count_failure(cx, attempt, error, MOST_DISKS_FILLED),
             false => self.fail(error),
         }
