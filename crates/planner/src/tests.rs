@@ -434,7 +434,6 @@ fn a_lookup_in_an_ordered_table_is_one_slice() {
 }
 
 #[test]
-#[should_panic(expected = "a recursion has not ended after")]
 fn sec9_an_endless_recursion_fails_before_its_stages_fill_the_coordinator() {
     let tables = [("seed", 1, 1), ("other", 1, 1)];
     let mut query = star(&tables);
@@ -451,5 +450,8 @@ fn sec9_an_endless_recursion_fails_before_its_stages_fill_the_coordinator() {
     let (stages, finished) = (crate::remainder::MOST_STAGES, story.planner.stages[0].clone());
     story.planner.stages.resize(stages, finished);
     story.stages.resize(stages, story.stages[0].clone());
-    story.run_until(|it| it.stages.len() > stages + 10);
+    // A story panics with the error of a query that fails.
+    let run = std::panic::AssertUnwindSafe(|| story.run_until(|it| it.stages.len() > stages + 10));
+    let error = std::panic::catch_unwind(run).unwrap_err().downcast::<String>().unwrap();
+    assert!(error.contains("a recursion has not ended after"), "{error}");
 }
