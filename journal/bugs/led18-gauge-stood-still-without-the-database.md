@@ -6,7 +6,8 @@
 
 **Cause.** The count first tells the catalog which disks have gone. When that failed, the gauge kept its old value.
 
-**Fix.** The gauge then counts by the manifests that were last read, and the disks that serve now.
+**Fix.** The gauge then counts by the manifests that were last read, and the disks that serve now. That alone missed a file that was committed just before
+the database went. So if those manifests are known to be old, and a disk has gone since, the gauge is at least 1.
 
 **Cost.** None.
 

@@ -1,5 +1,7 @@
 """What an operator is told of workers, disks and readiness is true."""
 
+import pytest
+
 from harness import disks, namespaces
 from harness.cluster import Cluster, wait_until
 from harness.web import ask
@@ -44,11 +46,13 @@ def test_ops8_a_coordinator_with_a_stale_catalog_is_not_ready(tmp_path):
         wait_until(lambda: ask(address, "/ready").status == 200, "it to be ready")
 
 
-def test_led18_the_gauge_of_short_files_rises_while_the_database_is_down(tmp_path):
+@pytest.mark.parametrize("was_counted", [True, False])
+def test_led18_the_gauge_of_short_files_rises_while_the_database_is_down(tmp_path, was_counted):
     with small_cluster(tmp_path, catalog="postgres") as cluster:
         run(cluster, ONE_FILE)
         address, gauge = cluster.addresses["http"], "pivotwell_files_under_replicated"
-        wait_until(lambda: scrape(address)[gauge] == 0, "both copies")
+        if was_counted:
+            wait_until(lambda: scrape(address)[gauge] == 0, "both copies")
         cluster.postgres.crash()
         cluster.workers[0].kill()
         wait_until(lambda: scrape(address)[gauge] == 1, "the gauge to rise")

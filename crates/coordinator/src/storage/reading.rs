@@ -73,11 +73,15 @@ impl StoredFiles for Storage {
 impl Storage {
     /// Of all tables. While the catalog is away, it goes by the files that were last read there.
     pub fn files_under_replicated(&self) -> u64 {
-        let counts = self.under_replicated().unwrap_or_else(|_| {
-            let members = self.0.disk_registry.borrow().members.clone();
-            self.count_short(&members, &self.0.catalog.last_manifests())
-        });
-        counts.values().sum()
+        if let Ok(counts) = self.under_replicated() {
+            return counts.values().sum();
+        }
+        let members = self.0.disk_registry.borrow().members.clone();
+        let known = self.0.catalog.last_manifests();
+        // A disk that has gone since may have a file that was committed after that reading.
+        let is_in_doubt = known.revision < self.0.catalog.revision()
+            && members.values().any(|it| it.changes > it.changes_recorded);
+        self.count_short(&members, &known).values().sum::<u64>().max(is_in_doubt.into())
     }
 
     fn count_short(
