@@ -180,3 +180,44 @@ def test_ops22_the_next_export_clears_a_dead_ones_draft(tmp_path):
         await_workers(cluster, 2)
         run(cluster, f"COPY (SELECT 1) {to}")
     assert {it.name: it.stat().st_size for it in out.rglob(".draft-*")} == {}
+
+
+@pytest.mark.parametrize("failures", [1, 2])
+def test_ops24_exports_that_fail_pass_on_the_names_that_a_delete_may_reach(
+    cluster, store, failures
+):
+    def parts() -> set[str]:
+        return {it for it in store.objects(url) if "part-" in it and "_staging" not in it}
+
+    url = f"s3://lake/{uuid.uuid4().hex}/"
+    with store.under(lost := Late("PUT", "_SUCCESS", arrives=False)):
+        kill_during(cluster, f"COPY s TO '{url}'", lost)
+        lost.release()
+    deleted = parts()
+    for _ in range(failures):
+        assert error_of(cluster, f"COPY (SELECT 1 / id FROM s) TO '{url}'").sqlstate == "22012"
+    assert deleted and not parts()
+    run(cluster, f"COPY s TO '{url}'")
+    assert (count_in(cluster, url), parts() & deleted) == (2_400_000, set())
+    assert not [it for it in store.objects(url) if it.endswith("deleting")]
+
+
+@pytest.mark.parametrize("at", ["00001.parquet", "_SUCCESS"])
+@pytest.mark.parametrize("refused", [["PUT"], ["PUT", "POST", "DELETE"]], ids=["full", "read-only"])
+def test_ops27_a_store_that_stops_taking_writes_does_not_bar_the_folder(
+    cluster, store, at, refused
+):
+    url, has_stopped = f"s3://lake/{uuid.uuid4().hex}/", threading.Event()
+
+    def weather(request):
+        if request.method == "PUT" and request.path.endswith(at) and "_staging" not in request.path:
+            has_stopped.set()
+        return "deny" if has_stopped.is_set() and request.method in refused else None
+
+    with store.under(weather):
+        error = error_of(cluster, f"COPY s TO '{url}'")
+    assert error
+    if refused == ["PUT"]:
+        assert error.sqlstate != "08007" and list(store.objects(url)) == []
+    run(cluster, f"COPY s TO '{url}'")
+    assert count_in(cluster, url) == 2_400_000

@@ -15,9 +15,11 @@
 //!
 //! Even so, a request that was given up may reach a bucket later, and a process that was replaced under its
 //! name may wake. So parts and `_SUCCESS` are only ever moved out of a staging folder, and their sources are
-//! deleted before they are. A late delete cannot be stopped that way. An export therefore marks itself as
-//! `deleting`, by the same protocol, and its successor gives its parts numbers that no other has used.
+//! deleted before they are. A late delete cannot be stopped that way. So the successor of an export that has
+//! published gives its parts numbers that no other has used. It passes that duty on by the mark `deleting`,
+//! which stays until an export has succeeded.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -27,6 +29,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::list::PaginatedListOptions;
 use object_store::{ObjectMeta, ObjectStoreExt};
+use parking_lot::Mutex;
 use pivotwell_catalog::{Catalog, Roll};
 use pivotwell_dialect::to_error;
 use pivotwell_formats::storage::{LocalDraft, Object, Upload, outcome_unknown};
@@ -48,6 +51,9 @@ const MOVES_AT_ONCE: usize = 32;
 const SLOW_DELETES: Duration = Duration::from_secs(25);
 /// Where an export's numbers begin if a late delete could take `part-00000`. All have as many digits.
 const UNUSED_NUMBERS: Range<u64> = 100_000_000_000..900_000_000_000;
+
+/// The queries of this process that have a [`Staging`].
+static STAGED_HERE: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
 
 /// What a name in a folder is to an export.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -117,13 +123,16 @@ impl Owner {
         })
     }
 
-    fn fate(self, cluster: u32, roll: &Roll) -> Fate {
+    fn fate(self, finder: Self, roll: &Roll) -> Fate {
         let coordinator = roll.coordinators.iter().find(|it| it.id == self.coordinator);
         let is_unfinished = roll.queries.iter().any(|it| it.term.query.0 == self.query);
+        let has_ended_here =
+            self.coordinator == finder.coordinator && !STAGED_HERE.lock().contains(&self.query);
         match coordinator {
-            _ if self.cluster != cluster => Fate::Running,
+            _ if self.cluster != finder.cluster => Fate::Running,
             Some(it) if it.gone => Fate::Gone,
             Some(it) if it.is_alive() && is_unfinished => Fate::Running,
+            _ if has_ended_here => Fate::Gone,
             _ => Fate::GivenUp,
         }
     }
@@ -144,21 +153,15 @@ pub struct Staging {
     name: String,
     /// Whether it must stay, since parts that were moved out of it could not be deleted.
     hides_parts: bool,
-    late_deletes: LateDeletes,
+    /// Whether a delete may yet reach a part that has one of the usual numbers.
+    fears_late_deletes: bool,
+    /// The extension of all such parts, if it is known.
+    feared_extension: Option<String>,
 }
 
-/// The names that a delete may yet reach.
-enum LateDeletes {
-    Of(Vec<String>),
-    OfAnyPart,
-}
-
-impl LateDeletes {
-    fn first_safe_number(&self, extension: &str) -> u64 {
-        match self {
-            Self::Of(parts) if !parts.iter().any(|part| part.ends_with(extension)) => 0,
-            _ => rand::random_range(UNUSED_NUMBERS),
-        }
+impl Drop for Staging {
+    fn drop(&mut self) {
+        STAGED_HERE.lock().remove(&self.owner.query);
     }
 }
 
@@ -182,16 +185,24 @@ impl Tables {
         let owner =
             Owner { cluster: crc32fast::hash(cluster.as_bytes()), coordinator, query: query.0 };
         let (name, catalog) = (owner.new_folder(), self.0.catalog.clone());
-        let late_deletes = LateDeletes::Of(Vec::new());
-        let mut staging =
-            Staging { folder, owner, catalog, name, hides_parts: false, late_deletes };
+        STAGED_HERE.lock().insert(owner.query);
+        let mut staging = Staging {
+            folder,
+            owner,
+            catalog,
+            name,
+            hides_parts: false,
+            fears_late_deletes: false,
+            feared_extension: None,
+        };
         // The first look keeps a staging folder from hiding another's parts, even for a moment.
         staging.leftovers().await?;
-        match staging.begin().and_then(|()| staging.clear()).await {
-            Ok(late_deletes) => {
-                staging.late_deletes = late_deletes;
-                Ok(staging)
-            }
+        let clearing = async {
+            staging.begin().await?;
+            staging.clear().await
+        };
+        match clearing.await {
+            Ok(()) => Ok(staging),
             Err(error) => {
                 staging.abandon().await;
                 Err(error)
@@ -290,6 +301,10 @@ impl Outlet {
     /// Deletes all of a staging folder that a late request could move out. A disk has no late requests.
     async fn remove_sources(&self) -> Result<()> {
         let Self::Bucket(_) = self else { return Ok(()) };
+        self.remove_all_but_marks().await
+    }
+
+    async fn remove_all_but_marks(&self) -> Result<()> {
         let mut names = self.names(|_| false).await?;
         names.retain(|name| name != PUBLISHING && name != DELETING);
         let sources = names.iter().map(|name| self.child(name)).collect_vec();
@@ -338,7 +353,7 @@ impl Staging {
             let owner = Owner::of(&name).ok_or_else(|| self.not_empty(&name))?;
             let catalog = self.catalog.clone();
             let roll = tokio::task::spawn_blocking(move || catalog.roll());
-            match owner.fate(self.owner.cluster, &roll.await.map_err(Error::internal)??) {
+            match owner.fate(self.owner, &roll.await.map_err(Error::internal)??) {
                 Fate::Running => return Err(self.not_empty(&name)),
                 fate => found.exports.push((name, fate)),
             }
@@ -350,7 +365,7 @@ impl Staging {
     }
 
     /// Leaves nothing in the folder but this staging folder.
-    async fn clear(&self) -> Result<LateDeletes> {
+    async fn clear(&mut self) -> Result<()> {
         let mut exports = Vec::new();
         let (mut has_published, mut is_deleting) = (false, false);
         for (name, fate) in self.leftovers().await?.exports {
@@ -368,18 +383,25 @@ impl Staging {
             exports.push(export);
         }
         if exports.is_empty() {
-            return Ok(LateDeletes::Of(Vec::new()));
+            return Ok(());
         }
         let Leftovers { parts, .. } = self.leftovers().await?;
+        if has_published || is_deleting {
+            self.mark(DELETING).await?;
+            self.fears_late_deletes = true;
+            let extensions = parts.iter().filter_map(|it| it.rsplit('.').next());
+            let is_known = !is_deleting && exports.len() == 1;
+            self.feared_extension =
+                extensions.dedup().exactly_one().ok().filter(|_| is_known).map(Into::into);
+        }
         if let Some(part) = parts.first() {
             has_published.then_some(()).ok_or_else(|| self.not_empty(part))?;
-            self.mark(PUBLISHING).and_then(|()| self.mark(DELETING)).await?;
+            self.mark(PUBLISHING).await?;
             let parts: Vec<_> = parts.iter().map(|name| self.folder.child(name)).collect();
             self.remove_parts(&parts).await?;
             self.outlet().child(PUBLISHING).remove_file().await?;
         }
-        to_the_end(exports.iter().map(Outlet::remove_folder).collect()).await?;
-        Ok(if is_deleting { LateDeletes::OfAnyPart } else { LateDeletes::Of(parts) })
+        to_the_end(exports.iter().map(Outlet::remove_folder).collect()).await
     }
 
     /// Takes away the claim of the export with this staging folder, and says where that is now.
@@ -396,10 +418,13 @@ impl Staging {
 
     /// If this succeeds, whoever clears this export away will find the `mark`.
     async fn mark(&self, mark: &str) -> Result<()> {
-        let (outlet, claim) = (self.outlet(), self.claim());
-        let marked = outlet.child(mark).touch().await;
-        if claim.exists().await? {
-            return marked;
+        let marked = self.outlet().child(mark).touch().await;
+        self.check_claim().await.and(marked)
+    }
+
+    async fn check_claim(&self) -> Result<()> {
+        if self.claim().exists().await? {
+            return Ok(());
         }
         let message = format!("{} was taken over by another export", self.folder.location());
         Err(Error::new(SqlState::DUPLICATE_FILE, message)
@@ -438,22 +463,30 @@ impl Staging {
     ) -> Result<()> {
         self.mark(PUBLISHING).await?;
         let part = |number| self.folder.child(&format!("part-{number:05}.{extension}"));
-        let numbers = self.late_deletes.first_safe_number(extension)..;
-        let parts: Vec<_> = numbers.take(files.len()).map(part).collect();
+        let is_feared = self.fears_late_deletes
+            && self.feared_extension.as_ref().is_none_or(|it| it == extension);
+        let first = if is_feared { rand::random_range(UNUSED_NUMBERS) } else { 0 };
+        let parts: Vec<_> = (first..).take(files.len()).map(part).collect();
         let moves = files.iter().zip(&parts).map(|(file, part)| self.bring_out(&file.file, part));
         let moved = to_the_end(moves.collect()).and_then(|()| self.folder.sync()).await;
         let (error, may_have_succeeded) = match moved.and_then(|()| may_succeed()) {
             Err(error) => (error, false),
             Ok(()) => match self.succeed().await {
-                Ok(()) => return Ok(()),
+                Ok(()) => {
+                    self.fears_late_deletes = false;
+                    return Ok(());
+                }
                 Err(error) => (error, true),
             },
         };
         self.hides_parts = true;
         match self.call_off(may_have_succeeded).await {
             Ok(began) => {
-                self.hides_parts =
-                    self.remove_parts(&parts).await.is_err() || began.elapsed() > SLOW_DELETES;
+                self.hides_parts = self.remove_parts(&parts).await.is_err();
+                if began.elapsed() > SLOW_DELETES {
+                    self.fears_late_deletes = true;
+                    self.hides_parts |= self.outlet().child(DELETING).touch().await.is_err();
+                }
                 Err(error)
             }
             // `_SUCCESS` may be there all the same, and must then have all its parts.
@@ -474,8 +507,9 @@ impl Staging {
     }
 
     /// Leaves the folder without `_SUCCESS`, and with no way to gain a part. Says when it began to delete.
+    /// It writes nothing, since the store may be full.
     async fn call_off(&self, may_have_succeeded: bool) -> Result<Instant> {
-        self.mark(DELETING).await?;
+        self.check_claim().await?;
         let began = Instant::now();
         self.outlet().remove_sources().await?;
         if may_have_succeeded {
@@ -513,17 +547,16 @@ impl Staging {
         }
         let outlet = self.outlet();
         // This takes no listing, which may be what has failed.
-        let _ = to_the_end(
-            [BEGUN, PUBLISHING, DELETING]
-                .map(|it| outlet.child(it))
-                .iter()
-                .map(Outlet::remove_file)
-                .collect(),
-        )
-        .await;
+        let marks = [BEGUN, PUBLISHING].into_iter();
+        let marks = marks.chain((!self.fears_late_deletes).then_some(DELETING));
+        let marks = marks.map(|it| outlet.child(it)).collect_vec();
+        let _ = to_the_end(marks.iter().map(Outlet::remove_file).collect()).await;
+        let remove = async || match self.fears_late_deletes {
+            true => outlet.remove_all_but_marks().await,
+            false => outlet.remove_folder().await,
+        };
         // An attempt that has just been cancelled may yet have made a file.
-        let again = |_| outlet.remove_folder();
-        if let Err(error) = outlet.remove_folder().or_else(again).or_else(again).await {
+        if let Err(error) = remove().or_else(|_| remove()).or_else(|_| remove()).await {
             tracing::warn!(%error, "a staging folder is left behind");
         }
     }
