@@ -1,5 +1,6 @@
 """Whatever a success or a deletion rests on is on the catalog's replicas."""
 
+import concurrent.futures
 import contextlib
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -123,3 +124,49 @@ def test_ops2_a_recovery_revives_no_password_that_the_file_has_replaced(
         lose_catalog(cluster, backup)
         cluster.connect(user="root", password="root").execute(RECOVER)
         assert list(filter(is_valid, ["leaked", "fresh"])) == ["fresh"]
+
+
+@pytest.mark.parametrize("kinds", [["EXTERNAL TABLE"], ["TABLE", "VIEW"]], ids=" and ".join)
+def test_rec25_a_query_sees_all_or_nothing_of_a_commit_that_moves_rows(tmp_path, kinds):
+    doubled = """SELECT count(*) - count(DISTINCT n)
+        FROM (SELECT n FROM archive UNION ALL SELECT n FROM inbox) t"""
+
+    def create(n: int) -> str:
+        (file := tmp_path / f"{n}.csv").write_text(f"n\n{n}\n")
+        external = f"(n INT) STORED AS CSV LOCATION '{file}' OPTIONS ('format.has_header' 'true')"
+        rows = external if len(kinds) == 1 else f"AS SELECT {n} AS n"
+        return f"CREATE {kinds[n % len(kinds)]} inbox {rows}"
+
+    def move() -> None:
+        for n in range(60):
+            drop = f"DROP {kinds[n % len(kinds)].split()[-1]} inbox"
+            run(cluster, f"INSERT INTO archive SELECT n FROM inbox; {drop}; {create(n + 1)}")
+
+    def read(_) -> None:
+        with cluster.connect() as session:
+            while not moving.done():
+                assert session.execute(doubled).fetchone() == (0,)
+
+    with started(tmp_path) as cluster, concurrent.futures.ThreadPoolExecutor(5) as pool:
+        run(cluster, f"CREATE TABLE archive (n INT); {create(0)}")
+        moving = pool.submit(move)
+        list(pool.map(read, range(4)))
+        moving.result()
+
+
+def test_sto10_a_view_is_replaced_only_if_it_is_as_the_transaction_saw_it(tmp_path):
+    with started(tmp_path) as cluster, cluster.connect() as one, cluster.connect() as two:
+        one.execute("CREATE VIEW pending AS SELECT 0 AS n; CREATE TABLE archive (n INT)")
+        for n, replace in enumerate(["DROP VIEW pending; CREATE", "CREATE OR REPLACE"], 1):
+            for job in one, two:
+                job.execute("BEGIN; INSERT INTO archive SELECT n FROM pending")
+            one.execute(end := f"{replace} VIEW pending AS SELECT {n} AS n; COMMIT")
+            with pytest.raises(psycopg.errors.SerializationFailure):
+                two.execute(end)
+            two.execute("ROLLBACK")
+        assert run(cluster, "SELECT n FROM archive ORDER BY n") == [(0,), (1,)]
+
+        two.execute("BEGIN; CREATE OR REPLACE VIEW v AS SELECT 2")
+        one.execute("CREATE VIEW v AS SELECT 1")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            two.execute("COMMIT")

@@ -99,8 +99,8 @@ pub(crate) enum Edit {
         table: Arc<Table>,
         revision: u64,
     },
-    /// The same, of the view of this name.
-    ReadView(String),
+    /// The same, of the view of this name, with what the name meant before the statement.
+    ReadView(String, Meaning),
     /// What later edits rest on. With a `revision`, the table must also have gained no rows since.
     Expect {
         name: String,
@@ -149,7 +149,7 @@ impl Edit {
         matches!(
             self,
             Self::Read { .. }
-                | Self::ReadView(_)
+                | Self::ReadView(..)
                 | Self::Expect { .. }
                 | Self::MostCopies { .. }
                 | Self::Require(_)
@@ -167,6 +167,15 @@ impl Edit {
             Self::CreateTable { table, .. } => Some(&table.definition.name),
             Self::DropTable { name, .. } => Some(name),
             _ => None,
+        }
+    }
+
+    /// The same, of a table or a view.
+    pub fn redefined_name(&self) -> Option<&str> {
+        match self {
+            Self::CreateView { view, .. } => Some(&view.name),
+            Self::DropView { name, .. } => Some(name),
+            _ => self.redefined_table(),
         }
     }
 }
@@ -276,7 +285,7 @@ impl Contents {
             | Edit::Expect { .. }
             | Edit::MostCopies { .. }
             | Edit::Read { .. }
-            | Edit::ReadView(_)
+            | Edit::ReadView(..)
             | Edit::KeysChecked { .. } => {}
         }
         Ok(())

@@ -56,7 +56,7 @@ pub use history::{
     AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedProfile, Shown,
 };
 pub use manifests::{
-    Change, Checked, ColumnRule, Constraints, Entry, Layout, Manifest, Manifests, Relisting,
+    AsOf, Change, Checked, ColumnRule, Constraints, Entry, Layout, Manifest, Manifests, Relisting,
     Rounding, SignOfLife, disks_changed, is_uncommitted,
 };
 pub use ownership::{Coordinator, DISTINCT_IDS, LEASE, Member, Roll, Unfinished};

@@ -21,7 +21,7 @@ use pivotwell_protocol::{Bytes, DiskId, Error, FileId, Holder, Result, Rows, Zon
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use self::changes::{Change, Relisting};
+pub use self::changes::{AsOf, Change, Relisting};
 pub(crate) use self::changes::{
     has_more_copies, has_rows_since, mark_dropped, revise_in, save_written,
 };

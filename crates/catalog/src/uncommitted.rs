@@ -91,12 +91,13 @@ impl Uncommitted {
     /// What `edit` rests on, if it is made now, at `revision`.
     fn premises(&self, edit: &Edit, now: &Contents, revision: u64) -> Vec<Edit> {
         let rests_on_now = self.scope == Scope::Several && !now.is_idle(edit);
-        if let Some(name) = edit.redefined_table() {
-            let since = self.edits.iter().rev().take_while(|it| it.redefined_table() != Some(name));
+        if let Some(name) = edit.redefined_name() {
+            let since = self.edits.iter().rev().take_while(|it| it.redefined_name() != Some(name));
             let reads = since.filter_map(|it| match it {
                 Edit::Read { table, revision } if table.definition.name == name => {
                     Some((Meaning::Table(table.id), *revision))
                 }
+                Edit::ReadView(view, meaning) if view == name => Some((meaning.clone(), revision)),
                 _ => None,
             });
             let seen = rests_on_now.then(|| (now.meaning(name), revision));
@@ -108,12 +109,7 @@ impl Uncommitted {
             return reads.last().or(seen).map(expect).into_iter().collect();
         }
         let names = match edit {
-            Edit::DropView { name, .. } if now.is_idle(edit) && self.has_read_view(name) => {
-                let name = name.clone();
-                return vec![Edit::Require(Box::new(move |_| Err(conflict(&name))))];
-            }
             _ if !rests_on_now => &[][..],
-            Edit::DropView { name, .. } => std::slice::from_ref(name),
             Edit::Users(change) => change.granted_relations(),
             _ => &[],
         };
@@ -123,13 +119,6 @@ impl Uncommitted {
             revision: None,
         };
         names.iter().map(expect).collect()
-    }
-
-    /// Whether one of its writes has read that view, and it has not itself dropped it since.
-    fn has_read_view(&self, view: &str) -> bool {
-        let is_drop = |it: &&Edit| matches!(it, Edit::DropView { name, .. } if name == view);
-        let mut since = self.edits.iter().rev().take_while(|it| !is_drop(it));
-        since.any(|it| matches!(it, Edit::ReadView(name) if name == view))
     }
 
     /// Fails if a table has gained rows that the edits rest on its not having.

@@ -229,9 +229,6 @@ impl Request {
         // Rights, views and tables must be of one moment. Grants go by name, and pinning takes time.
         let state = loop {
             let state = self.pin_tables(&mut resolved)?;
-            if self.viewer.identity.admin && resolved.views.queries().next().is_none() {
-                break state;
-            }
             let Some(tables_are_current) = self.host.tables.look_again()? else { break state };
             let before = std::mem::replace(&mut resolved, self.resolve(written.clone())?);
             if tables_are_current && before.views == resolved.views {

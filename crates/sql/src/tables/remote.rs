@@ -188,13 +188,13 @@ impl RemoteTables {
         self.0.times_grown.store(0, Relaxed);
     }
 
-    /// Takes up the views and the users as they are now. `None` if they have not changed. Otherwise it
+    /// Takes up the views and the users as they are now. `None` if nothing has changed. Otherwise it
     /// says whether the tables that were pinned last still have their names.
     pub fn look_again(&self) -> Result<Option<bool>> {
         let (changes, are_current): (Changes, bool) = self.ask(Question::Changes)?;
         let has_changed = changes.forget_views || changes.users.is_some();
         self.apply(changes);
-        Ok(has_changed.then_some(are_current))
+        Ok((has_changed || !are_current).then_some(are_current))
     }
 
     fn apply(&self, changes: Changes) {

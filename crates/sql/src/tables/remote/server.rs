@@ -43,8 +43,8 @@ pub struct TableServer {
     reader: Arc<Identity>,
     grown_before: u64,
     pinned: Vec<PinnedTable>,
-    /// Where those begin that were pinned last.
-    pinned_last: usize,
+    /// The names that were pinned last, each with the id of the table that it had, until they are checked.
+    pinned_last: Vec<(String, Option<i64>)>,
     /// The names of those whose files have been selected from.
     listed: HashSet<String>,
     lists: Vec<Arc<Vec<ListedFile>>>,
@@ -65,7 +65,7 @@ impl TableServer {
             reader: Arc::new(reader),
             grown_before,
             pinned,
-            pinned_last: 0,
+            pinned_last: Vec::new(),
             listed: HashSet::new(),
             lists,
             written,
@@ -106,10 +106,9 @@ impl TableServer {
                 encode(tables.pin_files(definition).await.map(|files| self.hold(files, sent)))
             }
             Question::Changes => encode(self.changes(sent).map(|changes| {
-                let is_current = |it: &PinnedTable| {
-                    catalog.table(it.name()).is_some_and(|now| now.id == it.table().id)
-                };
-                (changes, self.pinned[self.pinned_last..].iter().all(is_current))
+                let is_current =
+                    |(name, id): (String, _)| catalog.table(&name).map(|it| it.id) == id;
+                (changes, self.pinned_last.drain(..).all(is_current))
             })),
             Question::Select(scans) => encode(self.select(scans, link).await),
             Question::Grow(names) => encode(self.grow(names).await),
@@ -172,8 +171,9 @@ impl TableServer {
 
     /// Names that are no tables are passed over.
     async fn pin(&mut self, names: &[String], sent: &mut Sent) -> Result<Vec<Pin>> {
-        self.pinned_last = self.pinned.len();
         let pinned = self.tables.pin_named(names).await?;
+        let ids: HashMap<_, _> = pinned.iter().map(|it| (it.name(), it.table().id)).collect();
+        self.pinned_last = names.iter().map(|it| (it.clone(), ids.get(&**it).copied())).collect();
         let pins = pinned.into_iter().map(|pinned| {
             Ok(Pin { keys: self.keys_of(pinned.table())?, ..self.hold(pinned, sent) })
         });
