@@ -299,11 +299,6 @@ def test_q139_rare_types_meet_as_in_postgresql(small, sql):
 
 
 @pytest.mark.long
-@known_issue(
-    "a 70 s pause of the only coordinator fails a streaming query whose rows can vary",
-    fails_with="40001: rows that cannot be computed again",
-    strict=False,
-)
 def test_p51_random_rows_outlive_a_long_pause_of_the_only_coordinator(tmp_path):
     """The answer is far more than a coordinator fetches ahead, and the pause outlasts a ping."""
     sql = "SELECT random() AS r, repeat('x', 2000) FROM generate_series(1, 600000)"
@@ -318,11 +313,6 @@ def test_p51_random_rows_outlive_a_long_pause_of_the_only_coordinator(tmp_path):
 
 
 @pytest.mark.long
-@known_issue(
-    "a COMMIT that is cut off from all workers for long can say that it lost a file",
-    fails_with="AssertionError: .*the write has lost every copy",
-    strict=False,
-)
 def test_p52_a_commit_that_is_cut_off_from_all_workers_has_lost_no_file(tmp_path):
     """The workers are back during its second wait. To fail for the lack of them would do too."""
     with (

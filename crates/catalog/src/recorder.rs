@@ -6,6 +6,7 @@
 //! - While the database is away they wait, and are tried again. That is safe even after a commit
 //!   whose outcome is unknown, because a change that is made twice changes nothing.
 
+mod reopening;
 pub(crate) mod unsettled;
 
 use std::collections::{HashMap, HashSet};
@@ -16,6 +17,7 @@ use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
 use pivotwell_protocol::{Adaptation, EpochId, Error, Owner, Result, Save, SqlState, Term, Totals};
 
+use self::reopening::Reads;
 use crate::database::Runs;
 use crate::{Database, Durability, QueryState, Transaction, Value, values};
 
@@ -34,6 +36,8 @@ pub enum QueryChange {
     Save(Save),
     /// What its latest profile adds up to. A query that another coordinator fails keeps these costs.
     Spent(Totals),
+    /// Changes nothing, and is fenced like any other.
+    GoesOn,
     /// It is a write whose transaction has yet to commit, at a coordinator with this epoch.
     Uncommitted(EpochId),
     /// Its export may be in place from now on.
@@ -62,6 +66,7 @@ type Denials = Arc<Mutex<HashMap<Term, Error>>>;
 
 pub(crate) struct Recorder {
     pending: mpsc::Sender<Pending>,
+    pub reads: Reads,
     denials: Denials,
 }
 
@@ -69,14 +74,20 @@ struct Writer {
     database: Database,
     /// The terms in which a save has failed for good. A later save would leave a gap.
     broken: HashSet<Term>,
+    reads: Reads,
     denials: Denials,
 }
 
 impl Recorder {
     pub fn start(database: Database) -> Result<Self> {
         let (sender, pending) = mpsc::channel();
-        let denials = Denials::default();
-        let mut writer = Writer { database, broken: HashSet::new(), denials: denials.clone() };
+        let (denials, reads) = (Denials::default(), Reads::default());
+        let mut writer = Writer {
+            database,
+            broken: HashSet::new(),
+            reads: reads.clone(),
+            denials: denials.clone(),
+        };
         let write = move || {
             while let Ok(first) = pending.recv() {
                 let others = pending.try_iter().take(LARGEST_BATCH);
@@ -87,7 +98,7 @@ impl Recorder {
             .name("recorder".into())
             .spawn(write)
             .map_err(Error::internal)?;
-        Ok(Self { pending: sender, denials })
+        Ok(Self { pending: sender, reads, denials })
     }
 
     pub fn record(
@@ -123,16 +134,7 @@ impl Writer {
             (refused.done)(Err(Error::internal("an earlier part of the query's record was lost")));
         }
         match self.commit(&batch) {
-            Ok(fenced) => batch.into_iter().enumerate().for_each(|(place, pending)| {
-                if matches!(pending.change, QueryChange::End { .. }) {
-                    self.broken.remove(&pending.term);
-                }
-                (pending.done)(if fenced.contains(&place) {
-                    Err(Error::taken_over())
-                } else {
-                    Ok(())
-                });
-            }),
+            Ok(fenced) => self.answer(batch, &fenced),
             // The fault may be one change's, and must not fail the others' queries.
             Err(_) if batch.len() > 1 => batch.into_iter().for_each(|one| self.write(vec![one])),
             Err(error) => batch.into_iter().for_each(|pending| {
@@ -140,9 +142,31 @@ impl Writer {
                 if matches!(pending.change, QueryChange::Save(_)) {
                     self.broken.insert(pending.term);
                 }
-                (pending.done)(Err(error.clone()));
+                self.tell(pending, Err(error.clone()));
             }),
         }
+    }
+
+    fn answer(&mut self, batch: Vec<Pending>, fenced: &HashSet<usize>) {
+        let mut again = Vec::new();
+        for (place, pending) in batch.into_iter().enumerate() {
+            match fenced.contains(&place) {
+                true if self.reads.reopen(&self.database, pending.term) => again.push(pending),
+                true => self.tell(pending, Err(Error::taken_over())),
+                false => self.tell(pending, Ok(())),
+            }
+        }
+        if !again.is_empty() {
+            self.write(again);
+        }
+    }
+
+    fn tell(&mut self, pending: Pending, outcome: Result<()>) {
+        if matches!(pending.change, QueryChange::End { .. }) {
+            self.broken.remove(&pending.term);
+            self.reads.remove(pending.term);
+        }
+        (pending.done)(outcome);
     }
 
     fn commit(&self, batch: &[Pending]) -> Result<HashSet<usize>> {
@@ -163,6 +187,7 @@ impl Writer {
             QueryChange::Save(save) => !save.pivots.is_empty(),
             QueryChange::Published | QueryChange::RolledBack | QueryChange::End { .. } => true,
             QueryChange::Begin { .. } | QueryChange::Queued(_) | QueryChange::Spent(_) => false,
+            QueryChange::GoesOn => false,
             QueryChange::Uncommitted(_) | QueryChange::Publishing => false,
         };
         let durability =
@@ -279,6 +304,7 @@ fn statements(batch: &[Pending]) -> [Runs; 9] {
             QueryChange::End { .. } => ended.push(values![term.query].into()),
             QueryChange::Begin { owner, .. } => *owners = vec![values![owner].into()],
             QueryChange::Queued(_) | QueryChange::RolledBack | QueryChange::Spent(_) => {}
+            QueryChange::GoesOn => {}
             QueryChange::Uncommitted(_) | QueryChange::Publishing => {}
         }
     }
@@ -292,9 +318,10 @@ fn fenced(batch: &[Pending], changed: &[Vec<u64>]) -> HashSet<usize> {
         QueryChange::Begin { .. } | QueryChange::Published | QueryChange::RolledBack => false,
         QueryChange::End { .. } => ends.next() != Some(&1),
         QueryChange::Uncommitted(_) | QueryChange::Spent(_) => false,
-        QueryChange::Queued(_) | QueryChange::Publishing | QueryChange::Save(_) => {
-            updates.next() != Some(&1)
-        }
+        QueryChange::Queued(_)
+        | QueryChange::Publishing
+        | QueryChange::Save(_)
+        | QueryChange::GoesOn => updates.next() != Some(&1),
     };
     batch.iter().enumerate().filter(refused).map(|(place, _)| place).collect()
 }
@@ -333,6 +360,7 @@ fn update(Pending { term, change, at, .. }: &Pending) -> Option<[Value; 20]> {
         QueryChange::Queued(false) | QueryChange::Publishing => {
             (Some(QueryState::Running), None, None, None)
         }
+        QueryChange::GoesOn => (None, None, None, None),
         QueryChange::Save(save) => (None, None, None, Some(&save.totals)),
         QueryChange::End { totals, error } => {
             let state = match error {

@@ -30,7 +30,7 @@ use crate::session::{Amounts, Engine, SessionRow, Signal, TIME_TO_RETURN, adopt,
 
 const ROUND: Duration = Duration::from_millis(200);
 const RENEWAL: Duration = Duration::from_secs(1);
-/// A query that cannot be taken over is failed only after this much silence, since that is final.
+/// A query that cannot be taken over is failed only after this much silence, since that is final for a write.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 /// How long a coordinator may reach far fewer workers than another before it lets its queries go.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
@@ -347,7 +347,11 @@ impl Rounds {
         let mut listed: HashMap<_, _> = own.map(|it| (it.term, it)).collect();
         for owned in owned {
             match listed.remove(&owned.term) {
-                None => self.engine.driver.stop(owned, Error::taken_over()),
+                None => {
+                    let (driver, own) = (self.engine.driver.clone(), owned.clone());
+                    self.catalog
+                        .reopen_or(owned.term, move || driver.stop(&own, Error::taken_over()));
+                }
                 Some(query) if query.cancel_requested => self.engine.driver.cancel(owned),
                 Some(_) => {}
             }

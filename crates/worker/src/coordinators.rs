@@ -124,7 +124,9 @@ async fn call(
     while given || node.coordinators.not_joined().iter().any(|listed| listed == address) {
         let (reports, unsent) = mpsc::channel(MAX_UNSENT_REPORTS);
         let called_at = Instant::now();
-        let Some(joined) = draining.run_until_cancelled(join(node, address, unsent)).await else {
+        let Some(joined) =
+            draining.run_until_cancelled(join(node, address, unsent, draining)).await
+        else {
             break;
         };
         if called_at.elapsed() > FOR_AN_ANSWER && joined.is_err() {
@@ -174,13 +176,18 @@ async fn call(
 }
 
 async fn join(
-    node: &Node,
+    node: &Arc<Node>,
     address: &str,
     reports: mpsc::Receiver<Report>,
+    draining: &CancellationToken,
 ) -> Result<(Host, BoxStream<'static, Result<Order>>)> {
     let (allegiance, reports) =
         (node.coordinators.state.lock().allegiance(), ReceiverStream::new(reports));
-    let joining = control::join(address, node.hello.clone(), &allegiance, reports);
+    let (own, draining) = (node.clone(), draining.clone());
+    let is_needed_elsewhere =
+        move || draining.is_cancelled() || own.coordinators.state.lock().joined.len() > 1;
+    let joining =
+        control::join(address, node.hello.clone(), &allegiance, reports, is_needed_elsewhere);
     let silent = |_| Err(Error::new(SqlState::CONNECTION_FAILURE, "it does not answer"));
     let (host, orders) =
         tokio::time::timeout(JOIN_TIMEOUT, joining).await.unwrap_or_else(silent)?;

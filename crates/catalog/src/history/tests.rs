@@ -52,6 +52,28 @@ fn a_query_that_another_fails_keeps_the_version_of_its_last_pivot() {
 }
 
 #[test]
+fn p27_only_a_read_that_its_owner_has_not_ended_is_opened_again() {
+    on_each_backend(|location| {
+        let [owner, other] = [(); 2].map(|()| Catalog::open(location).unwrap());
+        let [read, write] =
+            ["SELECT", "INSERT"].map(|it| owner.begin_query("", "ada", it).unwrap());
+        let stopped = || end(Totals::default(), Some(Error::new(SqlState::ADMIN_SHUTDOWN, "")));
+        owner.note_read(read);
+        for term in [read, write] {
+            owner.record_now(term, QueryChange::GoesOn).unwrap();
+            other.record_now(term, stopped()).unwrap();
+        }
+        let save = Save { journal: None, pivots: vec![(1, pivot(2))], totals: Totals::default() };
+        let saved = |term| owner.record_now(term, QueryChange::Save(save.clone()));
+        assert_eq!([read, write].map(saved), [Ok(()), Err(Error::taken_over())]);
+        assert_eq!(other.adaptations(0..u64::MAX, 1).unwrap().len(), 1);
+        assert_eq!(other.roll().unwrap().queries[0].term, read);
+        owner.record_now(read, stopped()).unwrap();
+        assert_eq!(saved(read), Err(Error::taken_over()));
+    });
+}
+
+#[test]
 fn an_id_is_not_given_again_even_if_its_row_was_lost() {
     on_each_backend(|location| {
         let catalog = Catalog::open(location).unwrap();

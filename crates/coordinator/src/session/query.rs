@@ -153,7 +153,11 @@ impl Session {
         if statement.place() != Some(Place::Cluster) {
             return Ok(None);
         }
-        self.begin_record(text, recoverable).await.map(Some)
+        let record = self.begin_record(text, recoverable).await?;
+        if !recoverable {
+            self.engine.catalog().note_read(record.owned.term);
+        }
+        Ok(Some(record))
     }
 
     pub(super) async fn begin_record(&self, text: &str, recoverable: bool) -> Result<Record> {

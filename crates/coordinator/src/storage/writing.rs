@@ -237,7 +237,10 @@ impl Write {
             }
             stored.holders.retain(|it| has(it) == Some(true));
             from.holders.clone_from(&stored.holders);
-            if stored.holders.is_empty() {
+            // With no worker at all, it is this coordinator that is cut off.
+            if stored.holders.is_empty() && disks.is_empty() {
+                return Err(too_few_workers(&self.target.table, self.target.copies, 0));
+            } else if stored.holders.is_empty() {
                 let message = format!("no copy of {} can be reached", source.location);
                 return Err(Error::new(SqlState::IO_ERROR, message));
             }
