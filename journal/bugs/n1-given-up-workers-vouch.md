@@ -13,7 +13,6 @@ Beside a restored catalog, or a coordinator without an intact record, such a one
 
 **What is left.** A backup that names none of the workers who went on cannot learn of them.
 
-**Cost.** After a restore with a replica gone for good, `RECOVER` takes all there is and fails, and `ACCEPT` must follow. It still succeeds if the other workers ran
-all along, and saw the coordinator's connection close.
+**Cost.** After a restore with a replica gone for good, `RECOVER` takes all there is and fails, and `ACCEPT` must follow. Since [ops26](ops26-refused-workers-vouch-for-a-backup.md) that also holds if the other workers ran all along.
 
 **Tests.** `test_n1_…` in `tests/bugs/test_histories.py`.

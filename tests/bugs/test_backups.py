@@ -108,3 +108,12 @@ def test_ops20_a_restore_that_falls_silent_does_not_lock_the_catalog_for_good(tm
     restore = ["restore", "--catalog", postgres.url, "--from", tmp_path / "latest.db"]
     with paused_at("first_accounts", postgres, restore):
         wait_until(lambda: pivotwell(*restore), "a second restore")
+
+
+def test_ops35_a_backup_that_only_one_has_overtaken_succeeds(tmp_path, postgres):
+    backup = ["backup", "--catalog", postgres.url, "--to"]
+    with paused_at("first_accounts", postgres, [*backup, tmp_path / "daily.db"]) as slow:
+        wait_until(lambda: "(stopped)" in Path(f"/proc/{slow.pid}/status").read_text(), "its stall")
+        assert pivotwell(*backup, tmp_path / "hourly.db")
+        slow.send_signal(signal.SIGCONT)
+        assert (slow.wait(), (tmp_path / "daily.db").exists()) == (0, True)

@@ -6,13 +6,14 @@ import dataclasses
 import os
 import shutil
 import signal
+import sqlite3
 import subprocess
 from pathlib import Path
 
 import psycopg
 import pytest
 
-from harness import disks, namespaces, paths, web
+from harness import disks, namespaces, paths, ports, web
 from harness.cluster import Cluster, Node, wait_until
 from harness.postgres import Postgres
 from tests.bugs.test_catalog import kill_all, snapshot, state_of
@@ -117,7 +118,7 @@ def test_ops1_a_backup_is_not_recovered_from_its_trial_in_place_of_the_cluster(t
         replace_catalog(cluster, backup)
         start_with(cluster, [])
         await_state(cluster, [add_worker(cluster, "spare", folder)], AHEAD)
-        assert state_of(cluster, SOON + RECOVER) == "57014"
+        assert "have parted" in str(error_of(cluster, RECOVER))
 
         lose_catalog(cluster, backup)
         await_state(cluster, [add_worker(cluster, "spare", folder)], AHEAD)
@@ -430,3 +431,153 @@ def test_L28_a_commit_that_was_never_confirmed_stops_nothing(tmp_path, returns):
             cluster.restart(alone)
         wait_until(lambda: records(alone) != unconfirmed, "it to catch up", 30)
         assert as_root(VIEW) == [(2,)]
+
+
+def test_ops25_disks_from_copies_do_not_outvote_one_with_a_confirmed_commit(tmp_path):
+    with started(tmp_path, workers=3) as cluster:
+        *put_back, intact = cluster.workers
+        run(cluster, "CREATE TABLE t WITH (copies = 3) AS SELECT 1 AS n")
+        backup = back_up(cluster)
+        await_replicas(cluster, cluster.workers)
+        kill_all(cluster)
+        for worker in put_back:
+            shutil.copytree(worker.dir, tmp_path / worker.name)
+        start_with(cluster, cluster.workers, empty_disk=False)
+        run(cluster, "INSERT INTO t VALUES (2)")
+        put_back[0].kill()
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+
+        replace_catalog(cluster, backup)
+        for worker in put_back:
+            shutil.rmtree(worker.dir)
+            shutil.copytree(tmp_path / worker.name, worker.dir)
+        disk = intact.dir.rename(tmp_path / "not mounted")
+        start_with(cluster, cluster.workers)
+        run(cluster, "CREATE VIEW other AS SELECT 1")
+        intact.kill()
+        shutil.rmtree(intact.dir)
+        disk.rename(intact.dir)
+        cluster.restart(intact)
+        await_state(cluster, [intact], AHEAD)
+        assert state_of(cluster, NUMBERS) == "55000"
+
+        replace_catalog(cluster, backup)
+        for worker in put_back:
+            shutil.rmtree(worker.dir)
+        start_with(cluster, cluster.workers)
+        await_state(cluster, [intact], AHEAD)
+        assert [state_of(cluster, it) for it in (RECOVER, ACCEPT)] == ["55000", None]
+        assert run(cluster, NUMBERS) == [(1,), (2,)]
+
+
+def test_ops26_workers_that_never_noticed_their_absence_vouch_for_no_backup(tmp_path):
+    """The coordinator goes on at an address that only one worker is given."""
+    with started(tmp_path, workers=3) as cluster:
+        coordinator, went_on = cluster.coordinator, cluster.workers[0]
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        backup, elsewhere = back_up(cluster), ports.free_address()
+        await_replicas(cluster, cluster.workers)
+        cluster.restart(with_flags(coordinator, listen=elsewhere))
+        cluster.restart(with_flags(went_on, coordinator=elsewhere))
+        await_workers(cluster, 1)
+        run(cluster, ACCEPT)
+        run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
+
+        for node in coordinator, went_on:
+            node.kill()
+        cluster.set_catalog_aside("lost")
+        restore = [paths.PROGRAM, "restore", "--catalog", cluster.catalog, "--from", backup]
+        subprocess.run(restore, check=True)
+        cluster.restart(with_flags(coordinator, listen=coordinator.address), empty_disk=True)
+        await_workers(cluster, 2)
+        assert state_of(cluster, SOON + VIEW) == "57014"
+        cluster.restart(with_flags(went_on, coordinator=coordinator.address))
+        assert run(cluster, RECOVER) == []
+        assert run(cluster, VIEW) == [(2,)]
+
+
+def test_ops29_a_retirement_that_waits_for_a_quorum_obeys_a_timeout(tmp_path):
+    with started(tmp_path, workers=4) as cluster:
+        await_replicas(cluster, cluster.workers)
+        kill(cluster, cluster.workers[1:])
+        assert state_of(cluster, SOON + "ALTER WORKER 'worker-0' RETIRE") == "57014"
+        for worker in cluster.workers[1:]:
+            cluster.restart(worker)
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        await_state(cluster, cluster.workers, "active")
+
+
+def test_ops33_no_function_answers_from_a_stale_catalog(tmp_path):
+    calls = ["to_regclass('t')", "'t'::regclass", "pg_get_viewdef('v')", "pg_database_size('x')"]
+    with started(tmp_path) as cluster:
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        backup = back_up(cluster)
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n; CREATE OR REPLACE VIEW v AS SELECT 2")
+        lose_catalog(cluster, backup)
+        assert {state_of(cluster, f"SELECT {it}") for it in calls} == {"55000"}
+        assert run(cluster, "SELECT version(), current_user, name FROM system.workers")
+
+
+@pytest.mark.parametrize("catalog", ["sqlite", "postgres"])
+def test_ops34_a_backup_of_a_stale_catalog_replaces_no_other(tmp_path, catalog):
+    with started(tmp_path, catalog=catalog) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        cluster.postgres.lag() if cluster.postgres else snapshot(cluster, tmp_path / "old.db")
+        run(cluster, "CREATE OR REPLACE TABLE t AS SELECT 2 AS n")
+        good = (backup := back_up(cluster)).read_bytes()
+        cluster.coordinator.kill()
+        if cluster.postgres:
+            cluster.postgres.fail_over()
+        else:
+            roll_back_in_place(cluster, tmp_path / "old.db")
+        cluster.restart(cluster.coordinator)
+        await_workers(cluster, 2)
+        assert state_of(cluster, NUMBERS) == "55000"
+        with pytest.raises(subprocess.CalledProcessError):
+            back_up(cluster)
+        assert backup.read_bytes() == good
+        assert run(cluster, RECOVER) == []
+        assert back_up(cluster).read_bytes() != good
+
+
+@pytest.mark.parametrize("case", ["a failover", "a restore", "a trial on a copied folder"])
+def test_ops36_a_trial_does_not_replace_a_history_that_the_replicas_hold(tmp_path, case):
+    with started(tmp_path, catalog="postgres") as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        backup, copy = back_up(cluster), None
+        if case == "a trial on a copied folder":
+            run(cluster, "INSERT INTO t VALUES (2)")
+            kill_all(cluster)
+            copy = cluster.workers[0].dir
+        folder = try_out(backup, tmp_path / "trial", copy)
+        if case != "a failover":
+            replace_catalog(cluster, backup)
+            start_with(cluster, [])
+        await_state(cluster, [spare := add_worker(cluster, "spare", folder)], AHEAD)
+        if case == "a failover":
+            cluster.postgres.fail_over()
+        else:
+            assert "have parted" in str(error_of(cluster, RECOVER))
+            for worker in cluster.workers:
+                cluster.restart(worker)
+        await_workers(cluster, 3)
+        assert "have parted" in str(error_of(cluster, RECOVER))
+        spare.kill()
+        cluster.restart(cluster.coordinator)
+        await_workers(cluster, 2)
+        assert run(cluster, RECOVER) == []
+        assert run(cluster, NUMBERS) == [(1,), (2,)][: 1 + bool(copy)]
+
+
+def test_ops31_a_worker_that_was_retired_after_its_disk_was_forgotten_stays_so(tmp_path):
+    def is_forgotten() -> bool:
+        with contextlib.closing(sqlite3.connect(cluster.catalog)) as catalog:
+            return not catalog.execute("SELECT 1 FROM disks WHERE name = 'worker-2'").fetchall()
+
+    with started(tmp_path, workers=3, catalog="sqlite") as cluster:
+        await_replicas(cluster, cluster.workers)
+        (worker := cluster.workers[2]).kill()
+        wait_until(is_forgotten, "its disk to be forgotten")
+        run(cluster, "ALTER WORKER 'worker-2' RETIRE")
+        cluster.restart(worker)
+        await_state(cluster, [worker], "retired")

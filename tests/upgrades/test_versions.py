@@ -1,15 +1,18 @@
 """What a released version stored gives the same answers in this one."""
 
 import contextlib
+import shutil
 import sqlite3
 from pathlib import Path
 
+import psycopg
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, wait_until
 from tests.bugs import on_each_catalog
-from tests.bugs.test_recovery import RECOVER, lose_catalog
+from tests.bugs.test_recovery import RECOVER, lose_catalog, replace_catalog
 from tests.bugs.test_upgrade import move_to_postgres
+from tests.test_catalog_quorum import SOON
 from tests.upgrades import VERSIONS, ask, cluster_in, unpack
 from tests.upgrades.contents import DECLARED_TYPES
 
@@ -100,3 +103,26 @@ def test_views_that_are_recovered_from_an_earlier_versions_replicas_are_upgraded
         assert ask(cluster, "root", RECOVER).get("rows") == []
         assert views() == upgraded_at_the_start
         assert differences(cluster, version, answers["questions"]) == {}
+
+
+def test_ops28_views_are_upgraded_after_a_recovery_that_was_cut_short(tmp_path):
+    unpack("3936fd77", tmp_path)
+    shutil.copytree(tmp_path / "cluster", tmp_path / "before")
+    # This start only gets the nodes' commands. All that it changes is put back.
+    with cluster_in(tmp_path, catalog="sqlite") as cluster:
+        replace_catalog(cluster, tmp_path / "backup.db")
+        for worker in cluster.workers:
+            shutil.rmtree(worker.dir)
+            (tmp_path / "before" / worker.name).rename(worker.dir)
+        cluster.restart(cluster.coordinator, empty_disk=True)
+        cluster.restart(cluster.workers[0])
+
+        def has_recovered() -> bool:
+            with contextlib.suppress(psycopg.OperationalError):
+                assert "error" in ask(cluster, "root", SOON + RECOVER)
+            return "the catalog has been recovered" in cluster.log.read_text()
+
+        wait_until(has_recovered, "the recovery")
+        cluster.restart(cluster.workers[1])
+        wait_until(lambda: "rows" in ask(cluster, "root", "SELECT * FROM computed"), "service")
+        assert ask(cluster, "root", "SELECT * FROM subscript")["rows"] == [["1"]]

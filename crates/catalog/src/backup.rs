@@ -14,11 +14,12 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_replication::Origin;
 use ring::digest;
 
 use crate::database::{address, log, log_chain, postgres, sqlite};
 use crate::history::forget_running_queries;
-use crate::home::uproot;
+use crate::home::{origin_of, uproot, was_found_stale};
 use crate::late_commits::{is_confirmed, request};
 use crate::manifests::{REVISION, begin_backup, check_kept, end_backup, last_backup};
 use crate::ownership::LEASE;
@@ -61,7 +62,8 @@ pub fn back_up(location: &str, to: &Path) -> Result<bool> {
         catalog.write(Durability::Now, |db| make_key(db).and_then(|()| begin_backup(db)))?;
     // Before the copy, so that the backup has this commit too, and is current.
     let is_replicated = await_replicas(&catalog, began);
-    let revision = write_backup(&catalog, to, began);
+    let may_replace = if is_replicated { Ok(()) } else { check_not_stale(&catalog, to) };
+    let revision = may_replace.and_then(|()| write_backup(&catalog, to, began));
     let synced = File::open(to.parent().unwrap_or(to)).and_then(|folder| folder.sync_all());
     catalog.write(Durability::Now, |db| {
         revision.iter().try_for_each(|&revision| check_kept(db, began, revision))?;
@@ -115,6 +117,21 @@ fn await_replicas(catalog: &Database, revision: u64) -> bool {
             found => return found.is_ok_and(|(is_confirmed, _)| is_confirmed),
         }
     }
+}
+
+/// A stale catalog may name files that are gone, so its backup must not take a good one's place.
+fn check_not_stale(catalog: &Database, to: &Path) -> Result<()> {
+    let may_be_stale = match origin_of(catalog)? {
+        Origin::Same => catalog.read(was_found_stale)?,
+        Origin::Standby => true,
+        Origin::Copy => catalog.read(running_coordinator)?.is_some(),
+    };
+    if !(may_be_stale && to.exists()) {
+        return Ok(());
+    }
+    let message = format!("the catalog may be stale, so {} is left as it is", to.display());
+    Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+        .with_hint("Run ALTER SYSTEM RECOVER CATALOG first, or back it up to a new file."))
 }
 
 fn running_coordinator(db: &Transaction) -> Result<Option<String>> {
@@ -294,7 +311,9 @@ fn write_backup(catalog: &Database, to: &Path, began: u64) -> Result<u64> {
     File::options().read(true).write(true).open(&draft).and_then(seal).map_err(failed)?;
     let last = catalog.read(|db| check_kept(db, began, revision).and_then(|()| last_backup(db)))?;
     // With this one, two backups will have overtaken those.
-    draft::remove_before(to, last).and_then(|()| fs::rename(&draft, to)).map_err(failed)?;
+    draft::remove_before(to, last.min(revision), began)
+        .and_then(|()| fs::rename(&draft, to))
+        .map_err(failed)?;
     Ok(revision)
 }
 

@@ -10,7 +10,7 @@ use pivotwell_replication::{Epoch, Epochs, History, LEAP, Replica};
 use crate::history::forget_running_queries;
 use crate::manifests::{REVISION, add_epochs, note_present, read_epochs};
 use crate::replica_records::begin_lineage;
-use crate::{Catalog, Period, Transaction, replica_set, unproven, values};
+use crate::{Catalog, Durability, Period, Transaction, replica_set, unproven, values};
 
 impl Catalog {
     pub fn commit_history(&self) -> Result<History> {
@@ -40,12 +40,23 @@ impl Catalog {
         })
     }
 
-    /// Gives up commits that were never confirmed, as the replicas have shown in `period`.
+    /// Gives up commits that were never confirmed, as the replicas have shown in `period`. Their files
+    /// are set aside all the same.
     pub fn give_up_unconfirmed(&self, seen: &[CommitId], period: Period) -> Result<()> {
-        self.write_with_commit_id(|db| match self.period() == period {
-            true => give_up(db, seen),
-            false => Err(unproven()),
+        let own = values![self.0.epoch.lock().0 as i64];
+        self.write_with_commit_id(|db| {
+            (self.period() == period).then_some(()).ok_or_else(unproven)?;
+            give_up(db, seen)?;
+            let sql = "UPDATE epochs SET closed = 1, doubted = 1
+                WHERE closed = 1 OR id <> $1 AND id IN (SELECT epoch FROM given_up_commits)";
+            db.execute(sql, &own).map(drop)
         })
+    }
+
+    /// From now on, only an administrator gives up a history that has parted from this one by now. It
+    /// has no commit id, which would itself part them.
+    pub fn note_doubtful_proof(&self) -> Result<()> {
+        self.database().write(Durability::Now, note_forced)
     }
 }
 

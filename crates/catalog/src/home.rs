@@ -6,11 +6,13 @@
 use pivotwell_protocol::Result;
 use pivotwell_replication::Origin;
 
-use crate::{Catalog, Durability, Period, Transaction, values};
+use crate::{Catalog, Database, Durability, Period, Transaction, values};
 
 const HOME: &str = "home";
 /// A random number that each backup and each restore draws anew.
 pub(crate) const COPY: &str = "copy";
+/// It is 1 from when a coordinator finds the catalog stale until the next proof.
+const FOUND_STALE: &str = "found stale";
 /// No database has it.
 const NOWHERE: u64 = i64::MAX as u64;
 
@@ -21,12 +23,7 @@ impl Catalog {
     }
 
     pub fn origin(&self) -> Result<Origin> {
-        Ok(match self.homes()? {
-            (noted, now) if noted == 0 || noted == now => Origin::Same,
-            // The upper half of a server's number is its timeline.
-            (noted, now) if noted as u32 == now as u32 => Origin::Standby,
-            _ => Origin::Copy,
-        })
+        origin_of(self.database())
     }
 
     /// Whether the database's server now feeds a standby, or keeps a slot for one.
@@ -45,17 +42,40 @@ impl Catalog {
 
     /// Notes that it is the cluster's catalog where it is, if that is still where it was in `period`.
     pub fn settle(&self, period: Period) -> Result<()> {
-        match self.homes()? {
+        self.note_staleness(false)?;
+        match homes(self.database())? {
             (noted, now) if noted == now || self.period() != period => Ok(()),
             (_, now) => self.database().write_rows(Durability::Now, |db| note(db, now)),
         }
     }
 
-    /// The one that it has noted, or else 0, and the one that it has.
-    fn homes(&self) -> Result<(u64, u64)> {
-        let now = format!("SELECT {}", self.database().identity());
-        self.database().read(|db| Ok((db.counter(HOME)?, db.value(&now, &[])?.unwrap_or(0))))
+    /// For `backup`, which asks no replica.
+    pub fn note_staleness(&self, is_stale: bool) -> Result<()> {
+        if self.database().read(was_found_stale)? == is_stale {
+            return Ok(());
+        }
+        self.database()
+            .write_rows(Durability::Soon, |db| set_counter(db, FOUND_STALE, is_stale.into()))
     }
+}
+
+pub(crate) fn was_found_stale(db: &Transaction) -> Result<bool> {
+    Ok(db.counter(FOUND_STALE)? > 0)
+}
+
+pub(crate) fn origin_of(database: &Database) -> Result<Origin> {
+    Ok(match homes(database)? {
+        (noted, now) if noted == 0 || noted == now => Origin::Same,
+        // The upper half of a server's number is its timeline.
+        (noted, now) if noted as u32 == now as u32 => Origin::Standby,
+        _ => Origin::Copy,
+    })
+}
+
+/// The one that it has noted, or else 0, and the one that it has.
+fn homes(database: &Database) -> Result<(u64, u64)> {
+    let now = format!("SELECT {}", database.identity());
+    database.read(|db| Ok((db.counter(HOME)?, db.value(&now, &[])?.unwrap_or(0))))
 }
 
 /// For a copy, which may be put into the very file or database that it came from.

@@ -70,10 +70,13 @@ impl Keys {
                 cipher(key).ok()?.open_in_place(nonce, Aad::empty(), &mut bytes).ok()?.len();
             bytes.truncate(length);
             Some(bytes)
-        })?;
+        });
         // No record is as short as a key.
-        let Ok(key) = Key::try_from(&*opened) else { return Some(opened) };
-        self.unwrapped = Some(key);
+        if sealed.len() != size_of::<Key>() + CHACHA20_POLY1305.tag_len() {
+            return opened;
+        }
+        // A backup from before the first user cannot open it, and has the key itself.
+        self.unwrapped = opened.and_then(|key| key.try_into().ok());
         self.open_next(records)
     }
 }
@@ -95,6 +98,8 @@ pub(crate) fn make_key(db: &Transaction) -> Result<()> {
 
 /// For the commit of the first user, from which on the records are secret.
 pub(crate) fn require_a_backup_with_the_key(db: &Transaction) -> Result<()> {
+    // A password file makes the first user before anything else has asked for the key.
+    make_key(db)?;
     if db.counter(BACKUPS_LACK_KEY)? == 0 {
         return Ok(());
     }

@@ -130,7 +130,11 @@ impl Catalog {
                 return Ok(false);
             }
             if !history.may_replace(&own, standing) {
-                return Err(parted());
+                return Err(if standing.has_moved && standing.is_upheld {
+                    of_strangers(&own)
+                } else {
+                    parted()
+                });
             }
             all.save(db, &own.epochs, &history.epochs)?;
             let set = history.set_after_recovery(&own, standing);
@@ -351,6 +355,15 @@ fn parted() -> Error {
         "To go on with the catalog's, run ALTER SYSTEM ACCEPT CATALOG, which gives up the replica's. \
          To go on with the replica's, restore a backup from before they parted, and recover that.",
     )
+}
+
+fn of_strangers(own: &History) -> Error {
+    let replicas = Vec::from_iter(BTreeSet::from_iter(own.set.workers())).join(", ");
+    parted().with_hint(format!(
+        "None of the catalog's own replicas ({replicas}) is known to have followed the other history, \
+         which may be a backup's trial. If it is, stop its workers and restart the coordinators. If \
+         not, start the catalog's replicas, or empty workers under their names, and try again."
+    ))
 }
 
 fn unreadable() -> Error {

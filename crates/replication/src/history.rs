@@ -13,7 +13,7 @@ use crate::{Epochs, ReplicaSet, has_leapt};
 pub struct History {
     pub epochs: Epochs,
     pub set: ReplicaSet,
-    /// The revision at which an administrator's word last stood in for a quorum.
+    /// The revision at which an administrator's word, or that of doubtful disks, last stood in for a quorum.
     pub forced_at: u64,
 }
 
@@ -24,8 +24,10 @@ pub struct Standing {
     pub has_moved: bool,
     /// A quorum of its own replicas has gone over to the other history.
     pub is_deserted: bool,
-    /// None has, and not all have said what they have.
-    pub is_unheard: bool,
+    /// At least one has.
+    pub has_a_deserter: bool,
+    /// None has, and one that is away or has a commit may still hold to the catalog's.
+    pub is_upheld: bool,
 }
 
 impl History {
@@ -43,7 +45,7 @@ impl History {
     /// each worker's last commit.
     ///
     /// A replica follows one history only. So of two that have parted at most one gets a quorum, unless
-    /// an administrator has forced either since.
+    /// either has been [forced](Self::forced_at) since.
     pub fn outvotes(&self, other: &Self, held: impl Fn(&str) -> Option<CommitId>) -> bool {
         let shared = self.epochs.0.iter().filter_map(|(id, own)| {
             other.epochs.0.get(id).map(|theirs| theirs.committed.min(own.committed))
@@ -61,10 +63,15 @@ impl History {
         catalog: &Self,
         has_moved: bool,
         held: impl Fn(&str) -> Option<CommitId>,
+        is_empty: impl Fn(&str) -> bool,
     ) -> Standing {
+        // A commit from before its last acceptance may be one that a trial shares with the cluster.
+        let last = self.epochs.last_commit().map_or(0, |it| it.revision);
+        let held = |worker: &str| held(worker).filter(|it| !has_leapt(it.revision, last));
         let (set, follows) = (&catalog.set, |worker: &str| self.is_followed(catalog, held(worker)));
-        let is_unheard = !set.workers().any(follows) && set.workers().any(|it| held(it).is_none());
-        Standing { has_moved, is_deserted: set.is_quorum(follows), is_unheard }
+        let has_a_deserter = set.workers().any(follows);
+        let is_upheld = !has_a_deserter && !set.workers().all(is_empty);
+        Standing { has_moved, is_deserted: set.is_quorum(follows), has_a_deserter, is_upheld }
     }
 
     fn was_accepted_since(&self, catalog: &Self) -> bool {
@@ -77,7 +84,7 @@ impl History {
     /// has gone on. So the catalog's own replicas must take part in its proof.
     pub fn set_after_recovery(&self, catalog: &Self, standing: Standing) -> ReplicaSet {
         let mut set = self.set.clone();
-        if standing.is_unheard && self.was_accepted_since(catalog) && set.previous.is_empty() {
+        if !standing.has_a_deserter && self.was_accepted_since(catalog) && set.previous.is_empty() {
             set.previous.clone_from(&catalog.set.members);
         }
         set
@@ -86,12 +93,12 @@ impl History {
     /// Whether a recovery may put this history in the place of the catalog's.
     ///
     /// One in which another copy of the catalog was accepted may be the trial of a backup. It does not
-    /// replace the catalog that is in use, and takes commits only from a copy.
+    /// replace the catalog that is in use or that its replicas uphold, and takes commits only from a copy.
     pub fn may_replace(&self, catalog: &Self, standing: Standing) -> bool {
-        let Standing { has_moved, is_deserted, .. } = standing;
+        let Standing { has_moved, is_deserted, is_upheld, .. } = standing;
         let Some(last) = catalog.epochs.last_commit() else { return true };
         match self.epochs.have(last) {
-            true => !self.was_accepted_since(catalog) || has_moved || is_deserted,
+            true => !self.was_accepted_since(catalog) || has_moved && !is_upheld || is_deserted,
             false => self.covers(catalog) && has_moved && is_deserted,
         }
     }
@@ -139,10 +146,31 @@ mod tests {
             let found = [(false, false), (false, true), (true, false), (true, true)].map(|it| {
                 history(replica).may_replace(
                     &catalog,
-                    Standing { has_moved: it.0, is_deserted: it.1, is_unheard: false },
+                    Standing {
+                        has_moved: it.0,
+                        is_deserted: it.1,
+                        has_a_deserter: it.1,
+                        is_upheld: false,
+                    },
                 )
             });
             assert_eq!(found, expected, "{replica:?}");
+        }
+    }
+
+    #[test]
+    fn ops36_an_acceptance_by_strangers_replaces_a_copy_only_if_its_replicas_are_empty() {
+        let (catalog, trial) = (history(&[(1, 5, 0)]), history(&[(1, 9, 0), (2, LEAP, 0)]));
+        for (held, are_empty, expected) in [
+            (catalog.epochs.last_commit(), false, false),
+            (history(&[(1, 9, 0)]).epochs.last_commit(), false, false),
+            (None, false, false),
+            (None, true, true),
+            (trial.epochs.last_commit(), false, true),
+        ] {
+            let standing =
+                trial.standing_of(&catalog, true, |it| held.filter(|_| it == "a"), |_| are_empty);
+            assert_eq!(trial.may_replace(&catalog, standing), expected);
         }
     }
 

@@ -112,6 +112,21 @@ impl LocalRecord {
 }
 
 impl Evidence<'_> {
+    fn is_vouched_for(&self) -> bool {
+        self.local_record == LocalRecord::Intact && self.origin != Origin::Copy
+    }
+
+    /// Whether a proof needs disks that may have been rolled back. If it is wrong, they will have followed
+    /// two histories, so the catalog must not [outvote](crate::History::outvotes) the other.
+    pub fn rests_on_doubtful_disks(&self) -> bool {
+        let is_doubtful = |worker: &str| match self.reports.get(worker) {
+            Some(Report::Agrees) => false,
+            Some(Report::WasAway) => !self.is_vouched_for(),
+            _ => true,
+        };
+        !self.set.members.is_empty() && self.set.could_hide_a_commit(is_doubtful)
+    }
+
     /// Whether the catalog would be current if the disks that are ahead were empty.
     pub fn holds_without_those_ahead(&self) -> bool {
         let mut reports = self.reports.clone();
@@ -128,14 +143,16 @@ pub fn judge(evidence: &Evidence<'_>) -> Verdict {
     let report = |worker: &str| reports.get(worker).copied().unwrap_or(Report::Unheard);
     // Once all have answered, none is left to know better.
     let are_all_heard = set.workers().all(|it| report(it) != Report::Unheard);
-    let is_vouched_for = local_record == LocalRecord::Intact && origin != Origin::Copy;
+    let is_vouched_for = evidence.is_vouched_for();
     let is_unknown = |worker: &str| match report(worker) {
         Report::Unheard | Report::Silent => true,
         Report::Empty => has_commits || origin != Origin::Same,
         Report::Removed => !is_vouched_for,
         Report::PutBack => set.workers().any(|it| report(it).is_silent()),
         Report::WasAway => !are_all_heard && !is_vouched_for,
-        Report::Agrees | Report::Ahead => false,
+        // A worker cannot tell a coordinator that is down from one that has gone on out of its reach.
+        Report::Agrees => !are_all_heard && origin == Origin::Copy,
+        Report::Ahead => false,
     };
     let is_current = match set.members.is_empty() {
         true => origin == Origin::Same && (is_vouched_for || !has_commits),
@@ -179,8 +196,10 @@ mod tests {
     #[test]
     fn the_catalog_is_current_only_if_no_quorum_could_know_better() {
         for (reports, local_record, origin, has_commits, expected) in [
-            (&[Agrees, Agrees, Unheard][..], Lost, Copy, true, Current),
-            (&[Agrees, Unheard], Lost, Copy, true, Current),
+            (&[Agrees, Agrees, Unheard][..], Lost, Standby, true, Current),
+            (&[Agrees, Unheard], Lost, Same, true, Current),
+            (&[Agrees, Agrees, Unheard], Intact, Copy, true, Waiting),
+            (&[Agrees, Agrees, Empty], Lost, Copy, true, Current),
             (&[Agrees, Agrees, Ahead], Intact, Same, true, Stale),
             (&[Agrees, Agrees, Agrees], LocalRecord::Ahead, Same, true, Stale),
             (&[Agrees, Empty, Unheard], Intact, Same, true, Waiting),
@@ -205,6 +224,20 @@ mod tests {
             let (set, reports) = &named(reports);
             let evidence = Evidence { set, reports, local_record, origin, has_commits };
             assert_eq!(judge(&evidence), expected, "{reports:?} {local_record:?} {origin:?}");
+        }
+    }
+
+    #[test]
+    fn ops25_a_proof_that_needs_a_disk_from_a_copy_is_doubtful() {
+        for (reports, local_record, expected) in [
+            (&[PutBack, PutBack, Empty][..], Intact, true),
+            (&[PutBack, Agrees, Agrees], Intact, false),
+            (&[WasAway, WasAway, Empty], Lost, true),
+            (&[WasAway, WasAway, Unheard], Intact, false),
+        ] {
+            let (set, reports) = &named(reports);
+            let evidence = Evidence { set, reports, local_record, origin: Same, has_commits: true };
+            assert_eq!((judge(&evidence), evidence.rests_on_doubtful_disks()), (Current, expected));
         }
     }
 

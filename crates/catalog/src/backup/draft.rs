@@ -15,12 +15,12 @@ pub fn begin(to: &Path, began: u64) -> io::Result<TempDir> {
     tempfile::Builder::new().prefix(&prefix).tempdir_in(to.parent().unwrap_or(to))
 }
 
-/// Removes the drafts for `to` of the backups that began before `revision`.
-pub fn remove_before(to: &Path, revision: u64) -> io::Result<()> {
+/// Removes the drafts for `to` of the backups that began before `revision`, but for the caller's `own`.
+pub fn remove_before(to: &Path, revision: u64, own: u64) -> io::Result<()> {
     let prefix = prefix_for(to);
     let began = |name: &str| name.strip_prefix(&prefix)?.split('-').next()?.parse::<u64>().ok();
     for entry in fs::read_dir(to.parent().unwrap_or(to))?.flatten() {
-        if entry.file_name().to_str().and_then(began).is_some_and(|it| it < revision) {
+        if entry.file_name().to_str().and_then(began).is_some_and(|it| it < revision && it != own) {
             // It may be another user's, or its owner may be removing it.
             drop(fs::remove_dir_all(entry.path()));
         }

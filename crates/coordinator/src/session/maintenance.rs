@@ -2,6 +2,7 @@
 
 use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_sql::tables::StoredFiles;
 use serde::{Deserialize, Serialize};
 
 use super::{Answer, Session};
@@ -41,8 +42,13 @@ pub(super) const INCOMPLETE_TABLES: [&str; 2] = ["incomplete_table", "missing_fi
 
 impl Session {
     pub(super) async fn retire(&self, worker: String, retiring: bool) -> Result<&'static str> {
-        let by = self.identity.clone();
-        self.engine.storage.set_retiring(worker, retiring, by).await.map(|()| "ALTER WORKER")
+        let (storage, by) = (&self.engine.storage, self.identity.clone());
+        self.interrupt.guard(StoredFiles::check(storage)).await?;
+        match storage.prepare_retiring(worker.clone(), retiring, by.clone()).await? {
+            true => storage.await_commit_quorum().await?,
+            false => self.interrupt.guard(storage.await_commit_quorum()).await?,
+        }
+        storage.set_retiring(worker, retiring, by).await.map(|()| "ALTER WORKER")
     }
 
     pub(super) async fn accept_catalog(&self) -> Result<Answer> {
@@ -61,12 +67,11 @@ impl Session {
 
     pub(super) async fn recover_catalog(&self) -> Result<Answer> {
         self.interrupt.guard(self.engine.storage.recover_catalog()).await?;
+        self.upgrade_recovered_views().await?;
         self.incomplete_tables().await
     }
 
     async fn incomplete_tables(&self) -> Result<Answer> {
-        // A recovery may have brought back views as an earlier version stored them.
-        super::upgrade_views(self.engine.catalog()).await?;
         let incomplete = self.engine.storage.incomplete_tables().await?.into_iter();
         let (tables, files) = incomplete.map(|(table, files)| (table, files.to_string())).unzip();
         let columns = INCOMPLETE_TABLES.into_iter().zip([tables, files]);

@@ -1,4 +1,4 @@
-//! Brings the views of earlier versions up to date, when a coordinator starts.
+//! Brings the views of earlier versions up to date, when a coordinator starts and after a recovery.
 //!
 //! Those versions did not record which columns a view's tables had, and held a view to the names that
 //! they gave its columns. Some expressions are named otherwise by now. So such a view is held to
@@ -8,6 +8,7 @@
 //! views get PostgreSQL's rows, under the names and with the types that they had.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::TableReference;
@@ -24,6 +25,32 @@ use super::{Statement, pg_catalog};
 
 /// Begins the stored query of a view that is written for this version's names and groupings.
 pub(super) const UP_TO_DATE: &str = "/* dialect 2 */ ";
+
+/// A recovery, by any coordinator and however its statement ends, may bring back views as an earlier
+/// version stored them. No statement reads them before they are upgraded.
+#[derive(Default)]
+pub(super) struct ViewUpgrades {
+    /// How often the catalog had been recovered before the last upgrade.
+    recoveries: AtomicU64,
+    one_at_a_time: tokio::sync::Mutex<()>,
+}
+
+impl ViewUpgrades {
+    pub fn is_due(&self, catalog: &Catalog) -> bool {
+        self.recoveries.load(SeqCst) != catalog.recoveries()
+    }
+
+    pub async fn make(&self, catalog: &Catalog) -> Result<()> {
+        let _turn = self.one_at_a_time.lock().await;
+        if self.is_due(catalog) {
+            let recoveries = catalog.recoveries();
+            upgrade_views(catalog).await?;
+            catalog.refresh()?;
+            self.recoveries.store(recoveries, SeqCst);
+        }
+        Ok(())
+    }
+}
 
 pub async fn upgrade_views(catalog: &Catalog) -> Result<()> {
     let views = catalog.views()?;

@@ -178,13 +178,14 @@ impl Storage {
     }
 
     /// For a worker that is being retired. If it is away, and the others are a quorum only without it,
-    /// the retirement is the administrator's word that it is gone.
-    pub(super) fn give_up_replica(&self, worker: &str) -> Result<()> {
+    /// the retirement is the administrator's word that it is gone. Says whether the set has changed.
+    pub(super) fn give_up_replica(&self, worker: &str) -> Result<bool> {
+        self.look_at_workers();
         let set = self.0.catalog.replica_set()?;
         let rest = set.without(worker).filter(|rest| {
             let disk_registry = self.0.disk_registry.borrow();
             !disk_registry.serves_a_quorum(&set) && disk_registry.serves_a_quorum(rest)
         });
-        rest.map_or(Ok(()), |rest| self.0.catalog.force_replica_set(&set, &rest).map(drop))
+        rest.map_or(Ok(false), |rest| self.0.catalog.force_replica_set(&set, &rest))
     }
 }

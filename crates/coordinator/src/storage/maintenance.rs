@@ -123,23 +123,30 @@ impl Storage {
         new.map(|(file, _)| file.write.epoch).collect()
     }
 
+    /// The checks before [`Self::set_retiring`]. Says whether it has given up the worker's replica, after
+    /// which it is too late to cancel.
+    pub async fn prepare_retiring(
+        &self,
+        worker: String,
+        retiring: bool,
+        by: Identity,
+    ) -> Result<bool> {
+        let checking = self.blocking(move |storage| {
+            storage.0.catalog.refresh()?;
+            storage.check_is_worker(&worker)?;
+            if !retiring {
+                return Ok(false);
+            }
+            storage.check_can_do_without(&worker)?;
+            storage.0.catalog.users()?.current(&by)?.require_admin("retire a worker")?;
+            storage.give_up_replica(&worker)
+        });
+        checking.await
+    }
+
     /// From now on the worker is given no copies, and those that it has move to the others. Or else
     /// it takes its share again.
     pub async fn set_retiring(&self, worker: String, retiring: bool, by: Identity) -> Result<()> {
-        self.await_disks().await?;
-        let (named, author) = (worker.clone(), by.clone());
-        let checking = self.blocking(move |storage| {
-            storage.0.catalog.refresh()?;
-            storage.check_is_worker(&named)?;
-            if !retiring {
-                return Ok(());
-            }
-            storage.check_can_do_without(&named)?;
-            storage.0.catalog.users()?.current(&author)?.require_admin("retire a worker")?;
-            storage.give_up_replica(&named)
-        });
-        checking.await?;
-        self.await_commit_quorum().await?;
         self.blocking(move |storage| {
             let catalog = &storage.0.catalog;
             catalog.refresh()?;

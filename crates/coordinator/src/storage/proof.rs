@@ -307,6 +307,11 @@ impl Storage {
             has_commits: epochs.last_commit().is_some(),
         };
         let verdict = judge(&evidence);
+        if verdict == Verdict::Current && evidence.rests_on_doubtful_disks() {
+            catalog.note_doubtful_proof()?;
+        } else if verdict == Verdict::Stale {
+            catalog.note_staleness(true)?;
+        }
         let is_overtaken =
             verdict == Verdict::Current && !self.believe(period, epochs.last_commit())?;
         let named = ahead.iter().flat_map(|it| &it.replica.replica_set).map(String::as_str);

@@ -102,7 +102,13 @@ impl Storage {
             _ => return Err(replicas_have_parted((0..all.len()).map(holders))),
         };
         let has_moved = self.blocking(|it| it.0.catalog.has_moved()).await?;
-        let (standing, workers) = (all[at].standing_of(&own, has_moved, held), holders(at));
+        let is_empty = |worker: &str| {
+            let disk_registry = self.0.disk_registry.borrow();
+            let disk = disk_registry.disk_of(worker);
+            disk.is_some_and(|it| it.is_heard() && it.replica.last_commit.is_none())
+        };
+        let (standing, workers) =
+            (all[at].standing_of(&own, has_moved, held, is_empty), holders(at));
         let replica = found.swap_remove(at);
         let recovering = self.blocking(move |it| it.0.catalog.recover(&replica, standing));
         let has_changed =

@@ -48,6 +48,7 @@ impl World {
                 }
                 catalog.epochs.0.values_mut().for_each(|it| it.closed = true);
                 (catalog.set, catalog.forced_at) = (set, replica.forced_at);
+                catalog.doubtfully_proven_at = replica.doubtfully_proven_at;
                 catalog.owes_two_replicas = replica.owes_two_replicas;
                 catalog.recoveries += 1;
             });
@@ -68,7 +69,12 @@ impl World {
         let all = Vec::from_iter(replicas.iter().map(|it| it.history()));
         let held = |worker: &str| self.last_commit_of(at, worker);
         let [only] = History::foremost(&Vec::from_iter(&all), held)[..] else { return None };
-        let standing = all[only].standing_of(&own, self.database.home != self.identity, held);
+        let is_empty = |worker: &str| {
+            let heard = self.coordinators[at].heard.get(&self.number_of(worker));
+            heard.is_some_and(|(_, status)| status.last_commit.is_none())
+        };
+        let standing =
+            all[only].standing_of(&own, self.database.home != self.identity, held, is_empty);
         let may_replace = all[only].may_replace(&own, standing)
             || !self.rules.gives_up_by_id
                 && has_leapt(self.database.revision, replicas[only].revision);
@@ -159,6 +165,10 @@ impl World {
             }
         };
         trade_places(self);
+        // They may have run all along, with their calls refused, and then know of no absence.
+        let were_refused = self.rng.random::<bool>();
+        let back = self.workers.iter_mut().filter(|it| it.is_up && !it.is_damaged);
+        back.for_each(|it| it.disk.was_away &= !were_refused);
         self.restore(backup);
         self.restart_coordinator(at, true);
         self.note("returned beside a backup", ());

@@ -372,8 +372,12 @@ impl World {
         }
     }
 
-    /// With whether it would be current if the disks that are ahead were empty.
-    fn verdict(&self, at: usize, answers: &BTreeMap<usize, ReplicaStatus>) -> (Verdict, bool) {
+    /// With whether it would be current if the disks that are ahead were empty, and whether it is doubtful.
+    fn verdict(
+        &self,
+        at: usize,
+        answers: &BTreeMap<usize, ReplicaStatus>,
+    ) -> (Verdict, bool, bool) {
         let (own, catalog) = (&self.coordinators[at], &self.database);
         let name = |number: &usize| self.workers[*number].replica.worker.clone();
         let report = |status| match Report::of(status, &catalog.epochs) {
@@ -395,12 +399,14 @@ impl World {
             origin: match catalog.home {
                 home if home == self.identity => Origin::Same,
                 home if home.copy == self.identity.copy => Origin::Standby,
+                _ if !self.rules.doubts_the_absent => Origin::Standby,
                 _ => Origin::Copy,
             },
             has_commits: catalog.epochs.last_commit().is_some(),
         };
         let verdict = judge(&evidence);
-        (verdict, verdict == Verdict::Stale && evidence.holds_without_those_ahead())
+        let may_outvote = verdict == Verdict::Stale && evidence.holds_without_those_ahead();
+        (verdict, may_outvote, evidence.rests_on_doubtful_disks())
     }
 
     pub fn weigh(&mut self, at: usize) -> Outcome {
@@ -409,11 +415,14 @@ impl World {
             && period == self.coordinators[at].period
         {
             match self.verdict(at, &answers) {
-                (Verdict::Current, _) => {
+                (Verdict::Current, _, is_doubtful) => {
+                    if is_doubtful {
+                        self.write(at, |it| it.doubtfully_proven_at = it.revision);
+                    }
                     self.believe(at);
                     self.note("proven", at);
                 }
-                (_, true) => self.outvote(at),
+                (_, true, _) => self.outvote(at),
                 _ => {}
             }
         }

@@ -10,12 +10,13 @@ use std::rc::Rc;
 use pivotwell_replication::LoggedCommit;
 use rand::RngExt;
 
-use crate::world::{Catalog, Disk, OldPrimary, Outcome, World};
+use crate::world::{Catalog, Disk, OldPrimary, Outcome, Worker, World};
 
 impl World {
     pub fn strike(&mut self) -> Outcome {
         let (at, worker) = (self.any_coordinator(), self.any_worker());
-        match self.rng.random_range(0..107) {
+        match self.rng.random_range(0..110) {
+            107.. => self.yield_to_a_namesake(worker),
             100..103 => self.promote_beside_the_primary(at),
             103 => self.stop_the_old_primary(),
             104 => self.try_out_a_backup(worker),
@@ -96,6 +97,7 @@ impl World {
     pub fn destroy(&mut self, number: usize) {
         self.replace_disk(number, Disk::default());
         self.workers[number].earlier_disk = Disk::default();
+        self.workers[number].namesakes_disk = Disk::default();
         self.is_reckless |= !self.may_damage(&[]);
     }
 
@@ -125,12 +127,23 @@ impl World {
         }
     }
 
-    /// A folder that is copied back shows that. A snapshot of a disk does not, so it is used only
-    /// while the others that know the last commit are a quorum.
-    fn roll_back(&mut self, number: usize) {
-        if self.is_reckless || !self.may_damage(&[number]) {
-            return;
+    /// A namesake takes the name when its holder goes. If it has had the name before, its disk is like
+    /// one that was rolled back without a trace.
+    fn yield_to_a_namesake(&mut self, number: usize) {
+        let Worker { disk, namesakes_disk, .. } = &self.workers[number];
+        let (goes, comes) = (disk.clone(), namesakes_disk.clone());
+        if !self.is_reckless
+            && self.may_damage(&[number])
+            && (comes.told.is_none() || self.others_know_better(number))
+        {
+            self.workers[number].namesakes_disk = goes;
+            self.replace_disk(number, comes);
+            self.start(number);
+            self.note("yielded to a namesake", number);
         }
+    }
+
+    fn others_know_better(&self, number: usize) -> bool {
         let last = self.workers.iter().map(|it| it.disk.told).max().flatten();
         let knows = |name: &str| {
             let mut all = self.workers.iter().enumerate();
@@ -138,8 +151,17 @@ impl World {
                 other != number && it.replica.worker == name && it.disk.told == last
             })
         };
-        let is_unseen = self.sets.iter().all(|set| set.is_quorum(knows))
-            && self.coordinators.iter().all(|it| it.unconfirmed.is_empty());
+        self.sets.iter().all(|set| set.is_quorum(knows))
+            && self.coordinators.iter().all(|it| it.unconfirmed.is_empty())
+    }
+
+    /// A folder that is copied back shows that. A snapshot of a disk does not, so it is used only
+    /// while the others that know the last commit are a quorum.
+    fn roll_back(&mut self, number: usize) {
+        if self.is_reckless || !self.may_damage(&[number]) {
+            return;
+        }
+        let is_unseen = self.others_know_better(number);
         let earlier = self.workers[number].earlier_disk.clone();
         self.replace_disk(
             number,

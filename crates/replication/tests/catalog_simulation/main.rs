@@ -1,5 +1,6 @@
 //! Runs the catalog's rules through random histories of faults, with the functions that the
-//! coordinator and the workers use. `PIVOTWELL_SEEDS=100000` makes it long.
+//! coordinator and the workers use. `PIVOTWELL_SEEDS=100000` makes it long, and `PIVOTWELL_FIRST_SEED`
+//! gives it other seeds.
 //!
 //! It checks that no answer lacks a confirmed change or mixes two histories, that no recovery
 //! takes one away and none loses its file, and that in the end a backup of any age recovers every confirmed change.
@@ -32,8 +33,9 @@ const SEEDS: u64 = 10_000;
 #[test]
 fn no_confirmed_change_is_lost_and_no_answer_is_old() {
     let seeds = std::env::var("PIVOTWELL_SEEDS").map_or(SEEDS, |it| it.parse().unwrap());
+    let first = std::env::var("PIVOTWELL_FIRST_SEED").map_or(0, |it| it.parse().unwrap());
     let mut totals = world::Counts::new();
-    for seed in 0..seeds {
+    for seed in first..first + seeds {
         let mut world = World::new(seed, ALL_RULES);
         if let Err(violation) = world.run() {
             panic!("seed {seed}: {violation:?}, after\n{}", world.events.join("\n"));
@@ -45,6 +47,7 @@ fn no_confirmed_change_is_lost_and_no_answer_is_old() {
     }
     println!("{seeds} seeds: {totals:#?}");
     // Rules that refused everything would pass too.
+    assert!(totals["ended with a proof"] * 10 > seeds * 7);
     for (event, least) in [("confirmed", 5), ("answered", 5), ("set changed", 1), ("recovered", 1)]
     {
         assert!(totals[event] >= least * seeds, "{event}: {}", totals[event]);

@@ -30,7 +30,7 @@ pub struct Rules {
     /// Otherwise a drain counts as a retirement.
     pub keeps_two_replicas: bool,
     pub renews_proofs: bool,
-    /// Otherwise a replica that has been away vouches like any other.
+    /// Otherwise a replica that may have been given up vouches like any other.
     pub doubts_the_absent: bool,
 }
 
@@ -68,6 +68,7 @@ pub struct Catalog {
     /// The identity of the database in which it was last proven.
     pub home: Identity,
     pub forced_at: u64,
+    pub doubtfully_proven_at: u64,
     /// The set has had two members, and nobody has been retired or given up since.
     pub owes_two_replicas: bool,
 }
@@ -104,6 +105,8 @@ pub struct Worker {
     /// Changes at each start. No call of an earlier run reaches it.
     pub run: u64,
     pub earlier_disk: Disk,
+    /// That of another process with its name, which is refused while this one has joined.
+    pub namesakes_disk: Disk,
     /// It has been emptied or rolled back, and has not caught up.
     pub is_damaged: bool,
     pub is_lost_for_good: bool,
@@ -150,7 +153,8 @@ impl Catalog {
     }
 
     pub fn history(&self) -> History {
-        History { epochs: self.epochs.clone(), set: self.set.clone(), forced_at: self.forced_at }
+        let forced_at = self.forced_at.max(self.doubtfully_proven_at);
+        History { epochs: self.epochs.clone(), set: self.set.clone(), forced_at }
     }
 
     pub fn give_up(&mut self, seen: impl IntoIterator<Item = CommitId>) {
@@ -210,6 +214,7 @@ impl World {
             is_retiring: false,
             run: 0,
             earlier_disk: Disk::default(),
+            namesakes_disk: Disk::default(),
             is_damaged: false,
             is_lost_for_good: false,
         };
@@ -357,11 +362,12 @@ impl World {
         }
         self.restore_a_backup();
         (0..self.coordinators.len()).for_each(|at| self.restart_coordinator(at, true));
-        // Only an administrator can choose between two histories, or go on without a worker.
+        // Only an administrator can choose between two histories, or go on without a replica.
+        let is_up = |worker| self.workers[self.number_of(worker)].is_up;
         let is_one_history = best.is_some_and(|best| {
             self.database.epochs.last_commit().is_none_or(|it| best.epochs.have(it))
                 && best.forced_at == self.database.forced_at
-                && self.workers.iter().all(|it| it.is_up)
+                && self.sets.iter().flat_map(ReplicaSet::workers).all(is_up)
                 && self
                     .workers
                     .iter()
