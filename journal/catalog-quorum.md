@@ -133,13 +133,13 @@ Independent tests of `3936fd77` found a dozen more ways for the catalog to go ba
 | May a recovery take a commit out? | Only from a copy, and only if a quorum of that copy's own set has seen it given up. | Never: then Tuesday's backup is useless once Monday's was accepted. Whenever it was given up: a trial on a copied folder then rolls the cluster back. |
 | How is a proof renewed? | By a question after the statement has begun, as in Raft's read index. | A lease: it leaves old answers for its length, and does nothing for a restore in place. |
 | Who renews? | A coordinator that has seen another, or a standby. | Every one on PostgreSQL: a lone server's queries would stop without a quorum, for no gain. |
-| Who may vouch while a replica is absent? | Workers that were never away. Others only beside an intact record and a catalog that is no copy. | Nobody, after a restore: a recovery after the loss of the coordinator and one worker would always need an acceptance. |
+| Who may vouch while a replica is absent? | Nobody beside a copy. Otherwise workers that were never away, and others only beside an intact record. | Those workers beside a copy too, as at first: [ops26](bugs/ops26-refused-workers-vouch-for-a-backup.md). |
 
 ### The simulation
 
 It now has files and their deletion, an old primary beside the new one, cuts, trials of backups, machines that are rolled back whole, and given-up workers that
 return beside a backup. Half of the seeds have neither two primaries nor renewals, so the first three rules are still checked alone. Each seed has 700 steps.
-It does not model namesakes or `set-aside/`. It still assumes the limits in `docs/catalog.md`.
+It does not model `set-aside/`. It still assumes the limits in `docs/catalog.md`.
 
 All 100,000 seeds pass, with 543,216 confirmed changes, 1,266,500 answers, 40,222 second primaries, 8,516 trials and 12,136 such returns. The last recovery
 gave a proof in 76,174. It was refused in 17,707 with too many damaged disks, and in 6,119 in which a replica was gone for good or two histories were left.
@@ -166,3 +166,23 @@ gave it up, and whose client heard late. One was a refusal after the set had shr
 - More cases need `ACCEPT CATALOG`: all nodes on scratch disks, a start with most replicas gone, and a restore or a reboot of all machines with one replica gone.
 - With several coordinators each statement makes one more call, and on PostgreSQL queries stop without the replicas.
 - Two workers make no change while one restarts.
+
+## The checks of these rules
+
+An independent test of the fixes above found ops24 to ops37. The runs below were made while those were mended, on a busy machine of 32 cores.
+
+| Check | Run it with | Outcome |
+|---|---|---|
+| The simulation, on new seeds | `PIVOTWELL_FIRST_SEED=1000000 PIVOTWELL_SEEDS=100000`, as above | It found a case of [ops36](bugs/ops36-a-recovery-takes-a-trials-history.md). Since then all pass, with 544,675 confirmed changes, 1,257,120 answers and 87,972 namesakes. 76,091 end with a proof. |
+| Real processes under load: a standby that lags, a second primary, or a SQLite file that goes back | `pytest tests/test_catalog_losses.py -m ''` | 100 of 100 tries at `3c86ffc3`, with 2,248 confirmed transactions. Each recovery succeeded at once. |
+| Each call to the database fails in turn: 16 kinds of statement through 7 ways to commit, each pair with one of 5 faults | `pytest tests/test_failing_calls.py -m ''` | 112 of 112 at `3c86ffc3`, in 9,401 statements: 7,450 successes, 1,835 plain errors and 116 in doubt. It needs a network to the database, so it does not cover SQLite. |
+| Random transactions on shared clients and passes, beside cuts, restarts and failovers | `pytest tests/test_random_transactions.py -m ''` | RANDOM |
+| pgx 5.5.5 after a refused `CopyFrom` of 2 and of 200,000 rows, in its five modes | A program that is not kept | Each later statement got its own answer. |
+
+With a rule taken out, so many of 10,000 seeds fail: MUTANTS
+
+The simulation takes it as given that one worker has a name at a time. It lets a namesake take the name over, with an empty disk or with the one that it had before.
+It now excuses a last refusal for an absent replica, and not for any absent worker, and at least 70% of the seeds must end with a proof.
+
+Three failures were the checks' own. The proxy leaked connections. ADBC's `executescript` commits what came before it. And an export that had been
+confirmed was held against the `commit()` that failed after it.
