@@ -176,10 +176,11 @@ An independent test of the fixes above found ops24 to ops37. The runs below were
 | The simulation, on new seeds | `PIVOTWELL_FIRST_SEED=1000000 PIVOTWELL_SEEDS=100000`, as above | It found a case of [ops36](bugs/ops36-a-recovery-takes-a-trials-history.md). Since then all pass, with 544,675 confirmed changes, 1,257,120 answers and 87,972 namesakes. 76,091 end with a proof. |
 | Real processes under load: a standby that lags, a second primary, or a SQLite file that goes back | `pytest tests/test_catalog_losses.py -m ''` | 100 of 100 tries at `3c86ffc3`, with 2,248 confirmed transactions. Each recovery succeeded at once. |
 | Each call to the database fails in turn: 16 kinds of statement through 7 ways to commit, each pair with one of 5 faults | `pytest tests/test_failing_calls.py -m ''` | 112 of 112 at `3c86ffc3`, in 9,401 statements: 7,450 successes, 1,835 plain errors and 116 in doubt. It needs a network to the database, so it does not cover SQLite. |
-| Random transactions on shared clients and passes, beside cuts, restarts and failovers | `pytest tests/test_random_transactions.py -m ''` | RANDOM |
+| Random transactions on shared clients and passes, beside cuts, restarts and failovers | `pytest tests/test_random_transactions.py -m ''` | 20 of 20 seeds at `3c86ffc3`. Of 13,937 transactions, 1,143 were confirmed. Most others were refused at once, as on a connection that had one open. |
 | pgx 5.5.5 after a refused `CopyFrom` of 2 and of 200,000 rows, in its five modes | A program that is not kept | Each later statement got its own answer. |
 
-With a rule taken out, so many of 10,000 seeds fail: MUTANTS
+With a rule taken out, so many of 10,000 seeds fail: 11 without the commit before a deletion, 51 without giving up by id, 50 without two
+replicas through drains, and 27 without the renewal.
 
 The simulation takes it as given that one worker has a name at a time. It lets a namesake take the name over, with an empty disk or with the one that it had before.
 It now excuses a last refusal for an absent replica, and not for any absent worker, and at least 70% of the seeds must end with a proof.

@@ -8,6 +8,6 @@
 
 **Fix.** `ReplicaSet::wanted` keeps a draining member while the set would have fewer than two.
 
-**Cost.** With one worker left, changes stop until another returns, or until `RETIRE` or `ACCEPT CATALOG`. So they do while one of two workers restarts.
+**Cost.** With one worker left, changes stop until the one that was stopped last returns, or until `RETIRE` or `ACCEPT CATALOG`. So they do while one of two workers restarts.
 
 **Tests.** `test_n5_…` in `tests/bugs/test_histories.py`.

@@ -16,6 +16,7 @@ import pytest
 from harness import disks, namespaces, paths, ports, web
 from harness.cluster import Cluster, Node, wait_until
 from harness.postgres import Postgres
+from tests.bugs import known_issue
 from tests.bugs.test_catalog import kill_all, snapshot, state_of
 from tests.bugs.test_failover import ask, await_service
 from tests.bugs.test_recovery import (
@@ -581,3 +582,15 @@ def test_ops31_a_worker_that_was_retired_after_its_disk_was_forgotten_stays_so(t
         run(cluster, "ALTER WORKER 'worker-2' RETIRE")
         cluster.restart(worker)
         await_state(cluster, [worker], "retired")
+
+
+@known_issue("after two drains, changes wait for the worker that left last", fails_with="57014")
+def test_ops32_changes_go_on_when_two_of_three_workers_run_again(tmp_path):
+    with started(tmp_path, workers=3) as cluster:
+        await_replicas(cluster, cluster.workers)
+        for worker in cluster.workers[:2]:
+            os.kill(worker.pid, signal.SIGTERM)
+            wait_until(lambda worker=worker: not worker.alive, "it to exit")
+        cluster.restart(cluster.workers[0])
+        await_state(cluster, cluster.workers[:1], "active")
+        run(cluster, SOON + "CREATE VIEW v AS SELECT 1")
