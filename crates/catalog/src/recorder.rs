@@ -9,9 +9,9 @@
 mod reopening;
 pub(crate) mod unsettled;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
@@ -23,6 +23,8 @@ use crate::{Database, Durability, QueryState, Transaction, Value, values};
 
 const LARGEST_BATCH: usize = 512;
 const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
+const MOST_OWED: usize = 4096;
+const TIME_BETWEEN_OWED_TRIES: Duration = Duration::from_secs(1);
 
 pub enum QueryChange {
     Begin {
@@ -76,6 +78,8 @@ struct Writer {
     broken: HashSet<Term>,
     reads: Reads,
     denials: Denials,
+    /// Refused changes without which a row would go on lying about its effect. They fit in any order.
+    owed: VecDeque<Pending>,
 }
 
 impl Recorder {
@@ -85,13 +89,25 @@ impl Recorder {
         let mut writer = Writer {
             database,
             broken: HashSet::new(),
+            owed: VecDeque::new(),
             reads: reads.clone(),
             denials: denials.clone(),
         };
         let write = move || {
-            while let Ok(first) = pending.recv() {
-                let others = pending.try_iter().take(LARGEST_BATCH);
-                writer.write([first].into_iter().chain(others).collect());
+            let mut tried_at = Instant::now();
+            loop {
+                match pending.recv_timeout(TIME_BETWEEN_OWED_TRIES) {
+                    Ok(first) => {
+                        let others = pending.try_iter().take(LARGEST_BATCH);
+                        writer.write([first].into_iter().chain(others).collect());
+                    }
+                    Err(mpsc::RecvTimeoutError::Timeout) => {}
+                    Err(mpsc::RecvTimeoutError::Disconnected) => return,
+                }
+                if tried_at.elapsed() >= TIME_BETWEEN_OWED_TRIES {
+                    writer.write_owed();
+                    tried_at = Instant::now();
+                }
             }
         };
         std::thread::Builder::new()
@@ -161,12 +177,25 @@ impl Writer {
         }
     }
 
+    fn write_owed(&mut self) {
+        while let Some(pending) = self.owed.pop_front() {
+            if self.commit(std::slice::from_ref(&pending)).is_err() {
+                return self.owed.push_back(pending);
+            }
+        }
+    }
+
     fn tell(&mut self, pending: Pending, outcome: Result<()>) {
         if matches!(pending.change, QueryChange::End { .. }) {
             self.broken.remove(&pending.term);
             self.reads.remove(pending.term);
         }
-        (pending.done)(outcome);
+        let Pending { term, change, at, done } = pending;
+        let is_owed = matches!(change, QueryChange::RolledBack | QueryChange::Published);
+        if is_owed && outcome.is_err() && self.owed.len() < MOST_OWED {
+            self.owed.push_back(Pending { term, change, at, done: Box::new(drop) });
+        }
+        done(outcome);
     }
 
     fn commit(&self, batch: &[Pending]) -> Result<HashSet<usize>> {

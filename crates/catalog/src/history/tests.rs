@@ -74,6 +74,23 @@ fn p27_only_a_read_that_its_owner_has_not_ended_is_opened_again() {
 }
 
 #[test]
+fn rec28_a_rollback_that_the_database_refuses_is_recorded_later() {
+    on_each_backend(|location| {
+        let catalog = Catalog::open(location).unwrap();
+        let write = catalog.begin_query("", "ada", "INSERT").unwrap();
+        catalog.record_now(write, end(Totals::default(), None)).unwrap();
+        let run = |sql| catalog.database().write(Durability::Now, |db| db.script(sql)).unwrap();
+        run("ALTER TABLE queries RENAME TO away");
+        assert!(catalog.record_now(write, QueryChange::RolledBack).is_err());
+        run("ALTER TABLE away RENAME TO queries");
+        assert!((0..600).any(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            all(&catalog)[0].state == QueryState::Failed
+        }));
+    });
+}
+
+#[test]
 fn an_id_is_not_given_again_even_if_its_row_was_lost() {
     on_each_backend(|location| {
         let catalog = Catalog::open(location).unwrap();
