@@ -12,6 +12,7 @@ from pyiceberg.transforms import TruncateTransform
 from harness import iceberg, s3
 from harness.cluster import Cluster, wait_until
 from harness.folder_store import FolderStore
+from tests.bugs import known_issue
 from tests.bugs.test_gaps import SMALL
 from tests.bugs.test_storage import error_of, run
 
@@ -80,7 +81,8 @@ def test_n24_a_bucket_that_lists_in_no_order_is_read_whole(tmp_path):
         assert run(cluster, "SELECT sum(n) FROM t") == [(250,)]
 
 
-def test_n24_a_key_with_two_slashes_is_refused_by_name(tmp_path):
+@pytest.fixture
+def beside_two_slashes(tmp_path):
     class Doubling(FolderStore):
         def _page(self, query: dict[str, str]) -> str:
             return super()._page(query).replace("t/part-00001", "t//part-00001")
@@ -89,8 +91,18 @@ def test_n24_a_key_with_two_slashes_is_refused_by_name(tmp_path):
         Doubling(with_files(tmp_path / "lake", 2), processes=1) as store,
         reading(store, tmp_path) as cluster,
     ):
-        error = error_of(cluster, IN_THE_BUCKET)
-        assert error.sqlstate == "0A000" and "t//part-00001" in error.diag.message_detail
+        yield cluster
+
+
+def test_n24_a_key_with_two_slashes_is_refused_by_name(beside_two_slashes):
+    error = error_of(beside_two_slashes, IN_THE_BUCKET)
+    assert error.sqlstate == "0A000" and "t//part-00001" in error.diag.message_detail
+
+
+@known_issue("a key with two slashes is refused", fails_with="0A000")
+def test_n24_a_key_with_two_slashes_is_read(beside_two_slashes):
+    run(beside_two_slashes, IN_THE_BUCKET)
+    assert run(beside_two_slashes, "SELECT sum(n) FROM t") == [(2,)]
 
 
 @pytest.fixture
