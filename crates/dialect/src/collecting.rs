@@ -43,32 +43,38 @@ pub fn sort_afterwards(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut input = Arc::clone(&node.input);
     let may_rank = node.group_expr.is_empty() && node.aggr_expr.iter().all(ignores_row_order);
     let first_call = results.len() - calls.len();
+    let mut sorts = Vec::new();
     for (at, call) in calls.iter_mut().enumerate() {
         let list = Column::from_name(format!("__list{at}"));
         if let Expr::AggregateFunction(ordered) = call.clone().unalias()
-            && let Some((unordered, sorted)) = split(ordered, &list, &mut input, may_rank)?
+            && let Some([unordered, sorted, result]) = split(ordered, &list, &mut input, may_rank)?
         {
-            (*call, results[first_call + at]) = (named(unordered, &list), sorted);
+            (*call, results[first_call + at]) = (named(unordered, &list), result);
+            sorts.push((first_call + at, named(sorted, &list)));
         }
     }
     if calls == node.aggr_expr {
         return Ok(LogicalPlan::Aggregate(node));
     }
     let lists = Aggregate::try_new(input, node.group_expr, calls)?;
+    // The lists are sorted in a step that cannot fail, so none is ever passed on in the order of its rows.
+    let mut sorted = columns(&lists.schema);
+    sorts.into_iter().for_each(|(at, sort)| sorted[at] = sort);
+    let lists = project(LogicalPlan::Aggregate(lists), sorted)?;
     let results = results.into_iter().zip(node.schema.iter()).map(|(result, wanted)| {
-        Ok(named(result.cast_to(wanted.1.data_type(), &lists.schema)?, &wanted.into()))
+        Ok(named(result.cast_to(wanted.1.data_type(), lists.schema())?, &wanted.into()))
     });
     let results = results.collect::<Result<_>>()?;
-    project(LogicalPlan::Aggregate(lists), results)
+    project(lists, results)
 }
 
-/// A call that collects into `list` in any order, and the result in terms of that.
+/// A call that collects into `list` in any order, that list sorted, and the result in terms of the sorted one.
 fn split(
     mut call: AggregateFunction,
     list: &Column,
     input: &mut Arc<LogicalPlan>,
     may_rank: bool,
-) -> Result<Option<(Expr, Expr)>> {
+) -> Result<Option<[Expr; 3]>> {
     let is_ordered = !call.params.order_by.is_empty() && call.params.null_treatment.is_none();
     let [value, separator @ ..] = &call.params.args.clone()[..] else { return Ok(None) };
     if !(collects(&call) && is_ordered && has_order(&value.get_type(input.schema())?)) {
@@ -90,16 +96,17 @@ fn split(
             (r#struct(fields.cloned().collect()), &SORT_RECORDS)
         }
     };
-    let mut sorted =
+    let sorted =
         sort.call(vec![list.clone().into(), lit(ScalarValue::Utf8View(Some(directions(&keys))))]);
+    let mut result = Expr::from(list.clone());
     if let [separator] = separator {
         let Some(constant) = separator.as_literal() else { return Ok(None) };
         let separator = lit(constant.try_as_str().flatten().unwrap_or_default());
-        let has_text = cardinality(array_compact(sorted.clone())).gt(lit(0_u64));
-        sorted = when(has_text, array_to_string(sorted, separator)).end()?;
+        let has_text = cardinality(array_compact(result.clone())).gt(lit(0_u64));
+        result = when(has_text, array_to_string(result, separator)).end()?;
     }
     (call.func, call.params.args) = (ARRAY_AGG.clone(), vec![item]);
-    Ok(Some((Expr::AggregateFunction(call), sorted)))
+    Ok(Some([Expr::AggregateFunction(call), sorted, result]))
 }
 
 /// Only if some are text, and a window orders all as a list does. Equal keys have equal ranks, so ties

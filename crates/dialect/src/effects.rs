@@ -16,9 +16,10 @@ use datafusion::logical_expr::{
 use pivotwell_visit::TreeNode;
 
 pub use self::total::{TOTAL_FUNCTIONS, TOTAL_GIVEN_POSITIONS};
-use crate::aggregates::is_exact_aggregate;
+use crate::aggregates::{DISTINCT_ITEMS, PICK, is_exact_aggregate};
 use crate::barrier::LEAKPROOF_FUNCTIONS;
-use crate::functions::{Attempt, as_cast, is_plain_numeric, operator_of};
+use crate::functions::{Attempt, SORT_LIST, SORT_RECORDS, as_cast, is_plain_numeric, operator_of};
+use crate::typing::type_has_spellings;
 
 /// The operands and the operator of a call that stands for arithmetic.
 pub fn checked_operation(expr: &Expr) -> Option<(&Expr, Operator, &Expr)> {
@@ -82,6 +83,8 @@ const HARMLESS_FUNCTIONS: &[&str] = &[
     "octet_length",
     "print",
     "reverse",
+    "sort_list",
+    "sort_records",
     "struct",
     "to_text",
     "translate",
@@ -105,14 +108,50 @@ const HARMLESS_GIVEN_OPTIONS: &[(&str, usize)] = &[
     ("time_subtract", 0),
 ];
 
-pub fn is_volatile(expr: &Expr) -> bool {
-    expr.is_volatile()
-        || crate::algebra::contains(expr, crate::functions::is_row_id)
+pub fn is_volatile(expr: &Expr, input: &DFSchema) -> bool {
+    has_volatile_function(expr)
         || match expr {
+            Expr::AggregateFunction(call) if call.func == *PICK => {
+                !call.params.args[0].get_type(input).is_ok_and(|it| !type_has_spellings(&it))
+            }
             Expr::AggregateFunction(call) => !is_orderless(call.func.name()),
             Expr::WindowFunction(call) => sees_order_of_ties(call),
             _ => false,
         }
+}
+
+/// Whether it can answer differently twice, even for the same rows in the same order.
+pub fn has_volatile_function(expr: &Expr) -> bool {
+    expr.is_volatile() || crate::algebra::contains(expr, crate::functions::is_row_id)
+}
+
+/// Whether `call` lists the values of a group, and only their order can vary.
+pub fn is_unordered_list(call: &Expr) -> bool {
+    !has_volatile_function(call)
+        && matches!(call, Expr::AggregateFunction(call)
+            if call.func.name() == "array_agg" || call.func == *DISTINCT_ITEMS)
+}
+
+/// Whether `expr` reads only the sorted items of `list`. Items that are equal and not the same, as 1.0 and
+/// 1.00 are, would stay in the order of their rows.
+pub fn reads_only_sorted(expr: &Expr, list: &Expr, list_type: &DataType) -> bool {
+    let DataType::List(item) = list_type else { return false };
+    let sorts_all = |function: &ScalarUDF| match item.data_type() {
+        DataType::Struct(keys) if function.name() == SORT_RECORDS.name() => {
+            !keys.iter().any(|key| type_has_spellings(key.data_type()))
+        }
+        item => function.name() == SORT_LIST.name() && !type_has_spellings(item),
+    };
+    let search = expr.apply(|part| {
+        Ok(match part {
+            Expr::ScalarFunction(call) if sorts_all(&call.func) && call.args[0] == *list => {
+                TreeNodeRecursion::Jump
+            }
+            _ if part == list => TreeNodeRecursion::Stop,
+            _ => TreeNodeRecursion::Continue,
+        })
+    });
+    matches!(search, Ok(TreeNodeRecursion::Continue | TreeNodeRecursion::Jump))
 }
 
 fn is_orderless(aggregate: &str) -> bool {

@@ -59,7 +59,7 @@ fn has_spellings(value: &Expr, schema: &DFSchema) -> bool {
     has_own_spaces(value, schema) || value.get_type(schema).is_ok_and(|it| type_has_spellings(&it))
 }
 
-fn type_has_spellings(data_type: &DataType) -> bool {
+pub fn type_has_spellings(data_type: &DataType) -> bool {
     holds_interval(data_type) || is_equal_by_key(data_type)
 }
 
