@@ -8,6 +8,7 @@ mod arithmetic;
 mod composite;
 mod declared;
 mod expr;
+mod first_rounds;
 mod floats;
 mod idle_casts;
 mod implicit;
@@ -259,6 +260,13 @@ impl<'a> Typing<'a> {
             }
             groups @ LogicalPlan::Aggregate(_) => {
                 self.unshown(|typing| map_inputs(groups, |input| typing.plan(input)))?
+            }
+            LogicalPlan::Limit(ref node)
+                if self.parameters.is_none()
+                    && order::reads_rounds(&node.input)
+                    && let LogicalPlan::Limit(typed) = self.limit(node.clone())? =>
+            {
+                map_inputs(plan, |_| self.plan(first_rounds::input_of(&typed)?))?
             }
             other => map_inputs(other, |input| self.plan(input))?,
         };

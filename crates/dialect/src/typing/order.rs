@@ -208,7 +208,7 @@ fn loses_order(plan: &LogicalPlan, moved: Moved, reader: Reader, search: Search)
 
 /// Whether its rows have the order of a recursion's rounds.
 #[recursive::recursive]
-fn reads_rounds(plan: &LogicalPlan) -> bool {
+pub fn reads_rounds(plan: &LogicalPlan) -> bool {
     match plan {
         _ if computed_once(plan).is_some() => false,
         LogicalPlan::RecursiveQuery(_) => true,
