@@ -61,7 +61,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Why did lookups wait for 23 seconds?](overdue-queries.md) | Underestimated queries were all overdue, and were served as they came. Now the shortest go first. |
 | [Why did stages end late?](stragglers.md) | They waited for slow workers, which are now remembered, relieved of their files and raced early. |
 | [How long to wait for a silent worker?](recovery.md) | Hardly at all, since a second attempt is harmless. With what the simulator found. |
-| [Why are healthy workers called slow?](false-alarms.md) | A hot key is enough on 64 workers. It is reproduced, with counts, and not yet mended. |
+| [Why are healthy workers called slow?](false-alarms.md) | A hot key is enough on 64 workers. These are the counts from before [its fix](bugs/n29-healthy-holders-were-called-slow.md). |
 | [How should recovery weigh its cost?](recovery-by-cost.md) | Suspicion starts work, and only certainty destroys it. The accounts of waiting time are a design, and not built. |
 | [What does a broken link cost?](detours.md) | A detour through a third worker, or at last through the coordinator. Only a worker that many cannot reach is left out. |
 | [Why did statements fail for no reason?](needless-failures.md) | A worker was believed that a file was lost, a write was not allowed to start over, and a last holder was not waited for. |

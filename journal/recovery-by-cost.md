@@ -184,3 +184,16 @@ What went wrong on the way:
 - The simulator at first let each worker stall for half of the time. Two workers are then never awake together, no read between them can succeed, and 22 of 600 seeds failed. The bound is now a third.
 - Seed 72005014 ended in 40001 under stalls alone. Each stall had a volatile filter's unread rows drawn again, until the `LIMIT` above it had too few. From its second suspicion on,
   a query whose client has rows now waits for the silent holder of such an output, for the 60 s that it has to come back.
+- Seed 72224789 failed in the same way past that rule. We first guessed that the query had started over eight times, and were wrong. Now any query that has had a false alarm waits so.
+
+### What was shown
+
+`benchmarks.recovery`, with the quick build on a machine whose load was 30 to 60. A worker pauses for 1.5 s in every 10. Every answer was exact.
+
+| Flags | Calm, seconds | Under pauses, seconds | % repeated | Before |
+|---|---|---|---|---|
+| `--workers 5 --memory 512MiB --rows 4000000` | 50 | 56, 61, 67 | 3.9, 1.4, 0.1 | Unfinished at 180 s, with 67% repeated |
+| None: 64 workers and a hot key | 25, 25 | 24, 22, 24 | 3.9, 1.2, 1.6 | 3.3 to 6.7% |
+
+On 64 the query is short of a minute, and only one pause was long enough to count as silence. 240 workers had [one run](bugs/n41-a-hot-key-on-starved-workers.md).
+Not run: the shuffle of 770,000 slices, and `regret.py`, which needs a quiet machine. [a24](bugs/a24-short-queries-and-a-pause.md) stays open, since a short query still waits 0.75 s for a paused worker.

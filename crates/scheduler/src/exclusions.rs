@@ -10,7 +10,7 @@ use pivotwell_protocol::WorkerId;
 
 use crate::context::Context;
 use crate::ledger::Attempt;
-use crate::slow_holders::Complaints;
+use crate::slow_holders::{Complaint, Complaints};
 use crate::workers::{Worker, Workers};
 
 /// A worker is slow if another attempt at its slice took less than one part in this many of its time.
@@ -124,10 +124,10 @@ impl Exclusions {
         over.filter(|&worker| self.complaints.pardon(worker)).collect()
     }
 
-    /// Notes that `reader` waits far longer for `holder` than for others. Says whether so many do that
-    /// the holder is now avoided.
-    pub fn complain(&mut self, cx: &mut Context<'_>, reader: WorkerId, holder: WorkerId) -> bool {
-        let is_slow = self.complaints.add(reader, holder, cx.workers.count(), cx.now);
+    /// Says whether the holder is now avoided.
+    pub fn complain(&mut self, cx: &mut Context<'_>, complaint: Complaint) -> bool {
+        let holder = complaint.holder;
+        let is_slow = self.complaints.add(complaint, cx.workers.count(), cx.now);
         if is_slow {
             cx.workers.rest(holder, cx.now);
             let length = self.lengthen(holder, FIRST_EXCLUSION_OF_A_HOLDER);

@@ -7,6 +7,7 @@
 //! Other modules may read its entries, but only the ledger's own methods change them. What those
 //! methods keep true is listed in [`invariants`].
 
+mod hot_buckets;
 mod invariants;
 mod losses;
 mod manifests;
@@ -23,6 +24,7 @@ use pivotwell_protocol::{
     StageId, Step, WorkerId,
 };
 
+use self::hot_buckets::HotBuckets;
 pub use self::losses::{Loss, Moved};
 use self::manifests::Published;
 pub use self::manifests::blocks_of;
@@ -125,6 +127,7 @@ pub struct ExchangeEntry {
     /// For each other exchange, the unrepeatable stages that wrote both: as their rows, or their marks.
     siblings: BTreeMap<ExchangeId, BTreeSet<StageId>>,
     published: Published,
+    hot_buckets: HotBuckets,
     /// If a relay writes the exchange: how many of its outputs have yet to be written for the first
     /// time.
     pub unwritten: usize,
@@ -433,6 +436,7 @@ impl Ledger {
                 standby: Vec::new(),
             };
             exchange.published = Published::default();
+            exchange.hot_buckets.add(worker, output);
             let place = places.iter().find(|place| place.0 == output.exchange).map(|place| place.1);
             if !entry.stage.repeats(output.exchange) {
                 exchange.unrepeatable = true;

@@ -21,6 +21,7 @@ use pivotwell_protocol::{AttemptId, Order, WorkerId};
 use super::QueryExecution;
 use crate::context::Context;
 use crate::ledger::{Attempt, Loss, is_copier};
+use crate::slow_holders::Complaint;
 use crate::workers::Liveness;
 
 /// The grace after one false alarm. It doubles with each, up to twice the longest of them.
@@ -89,12 +90,25 @@ impl QueryExecution {
         let has_sat_through = |&end: &Duration| {
             self.ledger.attempts().values().any(|it| it.worker == reader && it.started_at < end)
         };
+        let readers = cx.workers.count().min(self.ledger.attempts().len()) as u32;
+        let cost_of_relief = self.time_to_recompute(holder, cx.workers.slots()) * readers;
         if !self.suspicions.has(holder)
             && !self.suspicions.cleared_at.get(&holder).is_some_and(has_sat_through)
-            && self.exclusions.complain(cx, reader, holder)
+            && !self.ledger.serves_hot_bucket(holder, reader, cx.workers.count())
+            && self.exclusions.complain(cx, Complaint { reader, holder, cost_of_relief })
         {
             self.suspect(cx, holder);
         }
+    }
+
+    /// About how long so many `slots` would take for the share that `holder` has had in each stage.
+    fn time_to_recompute(&self, holder: WorkerId, slots: u32) -> Duration {
+        let stages = self.ledger.stages().values().filter(|it| it.committed_on.contains(&holder));
+        let times = stages.filter(|stage| !stage.is_result()).map(|stage| {
+            let slices = stage.timing.commits.div_ceil(stage.committed_on.len() as u32);
+            stage.timing.took / stage.timing.commits.max(1) * slices.div_ceil(slots.max(1))
+        });
+        times.sum()
     }
 
     /// `worker` has fallen silent, been cut off or been found slow to serve.
