@@ -119,6 +119,12 @@ fn n14_stalls_alone_end_no_query_that_cannot_be_repeated() {
     simulate_stalls(72_005_014).unwrap();
 }
 
+/// The same, where the client got its first rows only after they had been given up.
+#[test]
+fn n14_rows_that_can_vary_are_not_drawn_again_at_every_stall() {
+    simulate_stalls(72_224_789).unwrap();
+}
+
 #[test]
 fn r13_a_silent_worker_keeps_a_page_whose_marks_are_made_again() {
     simulate_takeovers(10_014_210).unwrap();

@@ -349,7 +349,8 @@ impl QueryExecution {
                 return;
             }
             // A replacement may have too few rows for a `LIMIT`, which has spare ones for one loss only.
-            let is_risky = self.has_answered() && self.suspicions.have_recurred();
+            let is_risky = self.has_answered() && self.suspicions.have_recurred()
+                || self.suspicions.have_proved_false();
             if is_risky && cx.is(output.holder, Liveness::Silent) {
                 return;
             }

@@ -61,6 +61,10 @@ impl Suspicions {
         self.raised > 1
     }
 
+    pub fn have_proved_false(&self) -> bool {
+        !self.cleared_at.is_empty()
+    }
+
     /// Whether some attempts may be holding slots that they cannot use.
     pub fn strand_attempts(&self) -> bool {
         !self.stranded.is_empty()
