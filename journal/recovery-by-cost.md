@@ -197,3 +197,6 @@ What went wrong on the way:
 
 On 64 the query is short of a minute, and only one pause was long enough to count as silence. 240 workers had [one run](bugs/n41-a-hot-key-on-starved-workers.md).
 Not run: the shuffle of 770,000 slices, and `regret.py`, which needs a quiet machine. [a24](bugs/a24-short-queries-and-a-pause.md) stays open, since a short query still waits 0.75 s for a paused worker.
+
+The simulator played 45,000 new seeds from 72200000, each in all seven ways, of which only 72224789 failed. After its fix it played 28,000 from 72300000,
+of which [one failed](bugs/run9-rows-lost-beside-a-crashing-query.md), as it did before all of this. The aim was 100,000.

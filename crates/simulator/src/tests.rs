@@ -126,6 +126,12 @@ fn n14_rows_that_can_vary_are_not_drawn_again_at_every_stall() {
 }
 
 #[test]
+#[should_panic(expected = "rows that cannot be computed again")]
+fn run9_a_query_that_crashes_workers_ends_no_other() {
+    simulate_poison(72_326_145).unwrap();
+}
+
+#[test]
 fn r13_a_silent_worker_keeps_a_page_whose_marks_are_made_again() {
     simulate_takeovers(10_014_210).unwrap();
 }
