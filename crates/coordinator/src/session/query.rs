@@ -18,6 +18,11 @@ use super::{Answer, ArrowNumeric, Parameter, Session, Statement};
 
 pub const PLAN_COLUMN: &str = "QUERY PLAN";
 
+tokio::task_local! {
+    /// Replaces the client's application in the history, for a query that the client did not send.
+    pub(super) static APPLICATION: &'static str;
+}
+
 impl Session {
     /// The history shows it under `text`.
     pub(super) async fn query(
@@ -161,7 +166,8 @@ impl Session {
     }
 
     pub(super) async fn begin_record(&self, text: &str, recoverable: bool) -> Result<Record> {
-        let application = self.variables.application_name();
+        let application =
+            APPLICATION.try_with(|it| *it).unwrap_or(self.variables.application_name());
         let record =
             Record::begin(&self.engine, application, &self.identity, text, recoverable).await?;
         self.latest_query.set(record.id);

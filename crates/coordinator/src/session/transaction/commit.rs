@@ -14,6 +14,8 @@ use pivotwell_protocol::{Error, Result, SqlState, Term};
 
 use super::Kind;
 use super::remaking::Suspects;
+use crate::session::merging::AUTHOR;
+use crate::session::query::APPLICATION;
 use crate::session::statement::Command;
 use crate::session::{Outcome, Parameter, Session, Statement};
 use crate::storage::lost_file;
@@ -243,7 +245,8 @@ impl Session {
                  GROUP BY {list} HAVING count(*) > 1 LIMIT 1",
                 quote_identifier(name)
             );
-            if self.rows_of(&sql, &format!("-- check the keys of {name}")).await?.is_empty() {
+            let text = format!("-- check the keys of {name}");
+            if APPLICATION.scope(AUTHOR, self.rows_of(&sql, &text)).await?.is_empty() {
                 continue;
             }
             let detail =
