@@ -75,6 +75,7 @@ def processor_seconds(cluster: Cluster) -> float:
     return sum(worker.processor_seconds for worker in cluster.workers)
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("cause", SLOW)
 def test_the_slow_step_is_named_and_the_steps_add_up_to_the_workers_time(database, cause):
     sql, step = SLOW[cause]
@@ -93,6 +94,7 @@ def test_the_slow_step_is_named_and_the_steps_add_up_to_the_workers_time(databas
         assert total == pytest.approx(counted, abs=1e-4)
 
 
+@pytest.mark.alone
 def test_a_shuffle_counts_its_rows_bytes_and_peers(database):
     sql = "SELECT count(*), max(a.note || b.note) FROM scans a JOIN scans b ON a.id = b.id + 1"
     before = processor_seconds(database.cluster)
