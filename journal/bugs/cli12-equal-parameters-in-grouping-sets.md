@@ -11,3 +11,5 @@
 **Cost.** One more walk over a statement with several parameters. Left: a key with a parameter still merges with one that has the same value written out.
 
 **Tests.** `test_cli12_…` in `tests/bugs/test_meeting_types.py`.
+
+**Second try.** An independent test of SQL and clients found cli19. See the known issues, and [the drafted fixes](../unreleased-work.md).

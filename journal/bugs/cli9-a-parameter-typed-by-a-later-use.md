@@ -11,3 +11,5 @@
 **Cost.** Such a parameter is described with another type than before.
 
 **Tests.** `test_cli9_…` in `tests/bugs/test_meeting_types.py`.
+
+**Second try.** An independent test of SQL and clients found cli21. See the known issues, and [the drafted fixes](../unreleased-work.md).

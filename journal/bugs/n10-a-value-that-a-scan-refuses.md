@@ -16,3 +16,5 @@ To read DuckDB's infinities as such would free most dates, but their refusal is 
 Views of stored tables, and of undeclared Parquet or Iceberg columns without times, are as before.
 
 **Tests.** `test_n10_…` in `tests/bugs/test_hidden_values.py`.
+
+**Second try.** An independent test of 23 views found no leak, and a new bug, which is open: a lookup in a large view with a time fails with 53100. [A fix is drafted](../unreleased-work.md).

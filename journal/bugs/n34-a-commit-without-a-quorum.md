@@ -10,3 +10,5 @@ A worker can still die between the check and the commit, and 08007 is then the t
 **Cost.** Each commit reads the list of workers once more.
 
 **Test.** `test_n34_nothing_commits_in_the_moment_after_the_quorum_is_seen_to_be_gone`. It sends `COMMIT` on an open connection the moment that `/health` changes, five times over.
+
+**Second try.** It held in an independent test of six kinds of change.

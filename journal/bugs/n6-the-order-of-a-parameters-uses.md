@@ -32,3 +32,5 @@ that `$1 = ANY` of a `varchar[]` was no `text`. Reading PostgreSQL's rules befor
 It was not timed. About one generated statement in 70 is refused that PostgreSQL answers, mostly for the `GROUP BY` case.
 
 **Tests.** `test_n6_…` in `tests/bugs/test_untyped_values.py`, and that generator in `tests/test_fuzz.py`.
+
+**Second try.** An independent test of SQL and clients found cli20 and cli22. See the known issues, and [the drafted fixes](../unreleased-work.md).

@@ -11,3 +11,5 @@
 **Cost.** That of sec2.
 
 **Tests.** `test_rev4_…` in `tests/bugs/test_hidden_values.py`.
+
+**Second try.** An independent test of 862 masked expressions and about 900 Flight buffers found no leak. A struct with a field of no type could no longer be read, which is mended.

@@ -11,3 +11,5 @@
 **Cost.** Theirs.
 
 **Tests.** `test_rev5_…` in `tests/bugs/test_hidden_values.py`.
+
+**Second try.** It held in an independent test of 618 pairs of expression and type.

@@ -11,3 +11,5 @@
 **Cost.** For a field, one pass over the validity bits of the struct's fields. Other functions copy an operand that has a NULL.
 
 **Tests.** `test_sec2_…` in `tests/bugs/test_hidden_values.py` and `tests/lake/test_iceberg.py`, and `test_no_function_reads_a_masked_value`.
+
+**Second try.** An independent test of 862 masked expressions and about 900 Flight buffers found no leak. A struct with a field of no type could no longer be read, which is mended.

@@ -12,3 +12,5 @@ the batch around it, so the attempts at its value and at its error could disagre
 **Cost.** A call that is unsupported for every row is now tried on each row, where errors are deferred.
 
 **Tests.** `test_sec5_…` in `tests/bugs/test_hidden_values.py`, and `NOT_FINITE` in `tests/test_non_interference.py`.
+
+**Second try.** An independent test found that the 53200 of `repeat('*', n)` still tells of a hidden row. That is open. [A fix is drafted](../unreleased-work.md).

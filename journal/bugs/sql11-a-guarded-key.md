@@ -11,3 +11,5 @@
 **Cost.** They are computed twice.
 
 **Tests.** `test_sql11_…` in `tests/bugs/test_rewrites.py`.
+
+**Second try.** An independent test of SQL and clients found sql16. See the known issues, and [the drafted fixes](../unreleased-work.md).

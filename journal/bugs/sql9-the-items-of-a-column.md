@@ -18,3 +18,5 @@
 **Cost.** Such an aggregate or window holds two more `bigint`s for each item, and sorts by them. A result that has a subquery above the items is sorted. The numbers cannot be computed again, so outputs that hold them get a second copy, as those of `random()` do. The calls were of that kind already. A streaming result with such a subquery is new to it: it outlives a lost worker, but not the only one. Nothing was timed.
 
 **Tests.** `test_sql9_…` in `tests/test_implied_order.py`, beside a test of every source, wrapper and reader.
+
+**Second try.** An independent test of SQL and clients found sql14, sql15, sql17 and sql18. See the known issues, and [the drafted fixes](../unreleased-work.md).

@@ -14,3 +14,5 @@ It checks its keys against only the files that are new. A turn lasts 2 s, or twi
 **Considered.** The smaller check alone. A million new rows still take longer to group than the gap between single inserts.
 
 **Tests.** `test_sto5_…` in `tests/bugs/test_storage.py`.
+
+**Second try.** The checker found that a refused insert now had a `finished` row under its client's application: that of the check. The check is now recorded under the application `pivotwell`.
