@@ -7,12 +7,15 @@
 
 **Cause.** Only a view's expressions counted as able to fail. The reader's conditions choose the rows, pages and files that a scan converts.
 
-**Fix.** A scan counts too, if the view uses a column that it checks (`PinnedTable::checks_values`). The view is then [computed apart](../isolated-views.md).
+**Fix.** A scan of CSV or of declared columns counts too (`PinnedTable::checks_values`). The view is then [computed apart](../isolated-views.md).
+In a query of a hiding view, DuckDB's infinite dates and timestamps are read as infinite, and not refused.
 
 To defer a scan's errors with their rows would spare the error itself, but it would not keep the skipping: a condition on a column whose value can be an error stays above the view.
-To read DuckDB's infinities as such would free most dates, but their refusal is a promise.
 
 **Cost.** It is large for such views: a lookup reads all rows that the view shows, in the columns of the query, and the reader's conditions skip no file or partition.
-Views of stored tables, and of undeclared Parquet or Iceberg columns without times, are as before.
+Views of stored tables, and of undeclared Parquet or Iceberg, are as before.
+
+**Second try.** An independent test of 23 views found no leak, and a new bug. The first fix also computed apart any view that used a date or a time of a lake table, which is most of them,
+and a lookup in a large one failed with 53100. That is mended as above. Two remainders are open: [sec10](sec10-a-rare-time-in-a-hidden-row.md) and [sec11](sec11-a-view-larger-than-the-disks.md).
 
 **Tests.** `test_n10_…` in `tests/bugs/test_hidden_values.py`.

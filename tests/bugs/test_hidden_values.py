@@ -1,8 +1,7 @@
 """What lies beneath a NULL is never read, and no error tells of a row that a view hides."""
 
-import datetime
-
 import duckdb
+import numpy as np
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -162,13 +161,45 @@ def test_n10_nor_does_a_value_that_a_scan_refuses(
     assert below == above
 
 
-def test_n10_a_view_that_reads_no_checked_column_still_skips_rows(root, ada, tmp_path):
-    path, count = tmp_path / "pay.parquet", 100_000
-    rows = {"id": range(count), "team": ["open"] * count, "day": [datetime.date.min] * count}
-    pq.write_table(pa.table(rows), path)
-    make_external(root, path)
-    grant_view(root, "ids", "SELECT id FROM outside WHERE team = 'open'")
-    assert outcome(ada, "SELECT id FROM ids WHERE id = 7") == [(7,)]
-    [(query,)] = outcome(root, "SELECT max(query_id) FROM system.queries")
-    steps = f"SELECT max(output_rows) FROM system.query_steps WHERE query_id = {query}"
-    assert outcome(root, steps)[0][0] < 1000
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="sec10: its scan refuses such a value"
+)
+def test_sec10_nor_does_an_infinity_in_nanoseconds(root, ada, tmp_path):
+    rows = "('open', 100, NULL), ('board', 73519, 'infinity'::timestamp_ns)"
+    duckdb.sql(f"COPY (FROM (VALUES {rows}) t(team, pay, x)) TO '{tmp_path}/pay.parquet'")
+    make_external(root, tmp_path / "pay.parquet")
+    below, above = search(root, ada, "SELECT * FROM outside WHERE team IN (SELECT team FROM shown)")
+    assert below == above
+
+
+@pytest.mark.parametrize(
+    "item", ["repeat('*', x)", "array_repeat(1, x)", "lpad(team, x)", "range(x)"]
+)
+def test_sec5_nor_does_a_value_that_would_be_too_large(root, ada, item):
+    below, above = search_beside(root, ada, item, "int", "999999999")
+    assert below == above
+
+
+def look_up_in_a_view_beyond_the_disks(tmp_path, columns):
+    (data := tmp_path / "data").mkdir()
+    for part, ids in enumerate(np.arange(12_000_000).reshape(24, -1)):
+        pay = np.random.default_rng(part).integers(0, 2**62, len(ids))
+        rows = {"id": ids, "at": pa.array(ids, pa.timestamp("us")), "pay": pay}
+        pq.write_table(pa.table(rows), data / f"{part}.parquet", use_dictionary=False)
+    with Cluster(tmp_path / "cluster", [data], **SMALL | {"disk": "64MiB"}) as cluster:
+        with cluster.connect() as first:
+            first.execute(f"""CREATE EXTERNAL TABLE t {columns} STORED AS PARQUET LOCATION '{data}';
+                CREATE VIEW v AS SELECT * FROM t WHERE id <> 3; {SETUP}; GRANT SELECT ON v TO ada""")
+        with cluster.connect(user="ada", password="ada") as ada:
+            assert ada.execute(
+                "SELECT id, pay >= 0, at IS NULL FROM v WHERE id = 7"
+            ).fetchall() == [(7, True, False)]
+
+
+def test_n10_a_lookup_in_a_view_of_a_large_table_needs_no_disk(tmp_path):
+    look_up_in_a_view_beyond_the_disks(tmp_path, "")
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.DiskFull, reason="sec11: the view is stored")
+def test_sec11_nor_does_it_if_the_table_has_declared_columns(tmp_path):
+    look_up_in_a_view_beyond_the_disks(tmp_path, "(id bigint, at timestamp, pay bigint)")

@@ -16,7 +16,7 @@ use datafusion::arrow::datatypes::{
 };
 use datafusion::common::{DataFusionError, Result};
 use datafusion::logical_expr::{
-    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 use pivotwell_protocol::{Bytes, Error, SqlState};
 
@@ -108,6 +108,14 @@ fn growth(function: &str) -> Option<Growth> {
         },
         _ => return None,
     })
+}
+
+/// Whether a number in a row, and not a constant, says how large this call's result is.
+pub(crate) fn is_sized_by_row(expr: &Expr) -> bool {
+    let Expr::ScalarFunction(call) = expr else { return false };
+    let is_series = matches!(call.name(), "range" | "generate_series");
+    growth(call.name()).is_some()
+        && call.args.iter().skip(usize::from(!is_series)).any(Expr::any_column_refs)
 }
 
 /// `function`, made to check the size of its result first if it can outgrow its arguments.

@@ -223,6 +223,7 @@ impl Compiler<'_> {
                         table: schema.clone(),
                         fits: crate::file_types::fits,
                         cast: crate::cast::cast,
+                        admits_infinity: self.task_env.program.reads_hiding_view(),
                     }),
                     decoders: self.task_env.decoders.clone(),
                 }

@@ -19,9 +19,10 @@ use datafusion::logical_expr::{LogicalPlan, TableScan};
 use pivotwell_visit::PlanWalks;
 
 use super::hidden_view;
-use crate::algebra::{any_node, map_inputs, mentions};
+use crate::algebra::{any_node, contains, map_inputs};
 use crate::deferral::defer_in_view;
 use crate::effects::can_ever_fail;
+use crate::size::is_sized_by_row;
 use crate::typing::{input_schema, keep_order_past_mark};
 use crate::with::{computed_once, draws, marked};
 
@@ -33,10 +34,9 @@ pub fn is_isolated(plan: &LogicalPlan) -> bool {
     computed_once(plan).is_some_and(|name| name.starts_with(ISOLATED))
 }
 
-/// Says whether a scan can fail on a value of the column with this name. A state whose tables have such
-/// columns carries it as an extension.
+/// Says whether a scan can fail on a value in a file. A state with such tables carries it as an extension.
 #[derive(Clone, Copy)]
-pub struct ChecksValues(pub fn(&TableScan, &str) -> bool);
+pub struct ChecksValues(pub fn(&TableScan) -> bool);
 
 /// Also returns the columns of barriers whose values can be errors. `finish` optimizes a view alone.
 pub fn isolate_views(
@@ -47,7 +47,7 @@ pub fn isolate_views(
     if !super::has_barrier(&plan) {
         return Ok((plan, HashSet::new()));
     }
-    let checks_values = state.config().get_extension().map_or(ChecksValues(|_, _| false), |it| *it);
+    let checks_values = state.config().get_extension().map_or(ChecksValues(|_| false), |it| *it);
     let mut isolation =
         Isolation { finish, checks_values, isolated: vec![], fallible: HashSet::new() };
     Ok((isolation.node(plan)?, isolation.fallible))
@@ -68,7 +68,8 @@ impl Isolation<'_> {
             return map_inputs(plan, |input| self.node(input));
         }
         let can_fail = |node: &LogicalPlan| {
-            has_fallible_expression(node) || self.reads_checked_column(node, &plan)
+            has_fallible_expression(node)
+                || matches!(node, LogicalPlan::TableScan(scan) if (self.checks_values.0)(scan))
         };
         if !any_node(&plan, can_fail) {
             return Ok(plan);
@@ -83,19 +84,6 @@ impl Isolation<'_> {
             true => map_inputs(plan, |view| self.isolate(view)),
             false => Ok(plan),
         }
-    }
-
-    /// A scan still has all of its table's columns. It reads at most those whose names the `view` uses.
-    fn reads_checked_column(&self, node: &LogicalPlan, view: &LogicalPlan) -> bool {
-        let LogicalPlan::TableScan(scan) = node else { return false };
-        let is_used = |name: &str| {
-            view.schema().has_column_with_unqualified_name(name)
-                || any_node(view, |it| {
-                    mentions(it, |part| part.try_as_col().is_some_and(|it| it.name == name))
-                })
-        };
-        let mut names = scan.projected_schema.fields().iter().map(|field| field.name());
-        names.any(|name| (self.checks_values.0)(scan, name) && is_used(name))
     }
 
     /// Copies of one view share a result, unless each must draw its own random values.
@@ -128,7 +116,8 @@ fn fails_on_unshown_rows(plan: &LogicalPlan, can_fail: &dyn Fn(&LogicalPlan) -> 
 fn has_fallible_expression(node: &LogicalPlan) -> bool {
     let Ok(input) = input_schema(node) else { return true };
     let search = node.apply_expressions_dyn(&mut |it| {
-        Ok(if can_ever_fail(it, &input) { Stop } else { Continue })
+        // No attempt defers the error of a value that is too large.
+        Ok(if can_ever_fail(it, &input) || contains(it, is_sized_by_row) { Stop } else { Continue })
     });
     !matches!(search, Ok(Continue))
 }

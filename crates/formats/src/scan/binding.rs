@@ -40,6 +40,8 @@ pub struct Stored {
     /// footers the coordinator has not seen.
     pub fits: fn(&Field, &DataType) -> bool,
     pub cast: Cast,
+    /// Set if the query reads a view that hides rows, where to refuse an infinity could tell of one.
+    pub admits_infinity: bool,
 }
 
 /// Each list has an entry for each of the scan's fields.

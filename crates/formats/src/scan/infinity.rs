@@ -2,7 +2,8 @@
 //!
 //! DuckDB writes `infinity` and `-infinity` as the greatest integer and its negation. In nanoseconds
 //! those are also times of 2262 and 1677, and pandas means them so, so there the writer decides.
-//! Other writers may mean a far date, so only in a stored table are they taken for infinite.
+//! Other writers may mean a far date, so only in a stored table are they taken for infinite, and below a
+//! view that hides rows, where the error would tell of a hidden one.
 //! fastparquet writes a length of time as a time of day, which may then lie outside the day.
 
 use arrow::array::{Array, ArrayData, ArrayRef};
@@ -26,7 +27,15 @@ pub(super) fn refuse(
     }
     let (data, location) = (values.to_data(), &file.handle.file().location);
     let is_by_duckdb = is_written_by(file.footer.metadata().file_metadata(), "DuckDB");
-    if file.handle.file().stored.is_none() && has_infinity(&data, is_by_duckdb) {
+    let is_refused = |kind: &DataType| match kind {
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => is_by_duckdb,
+        // A plan holds these as DuckDB writes them.
+        DataType::Date32 | DataType::Timestamp(TimeUnit::Microsecond, _) => {
+            !file.binding.stored.admits_infinity
+        }
+        _ => true,
+    };
+    if file.handle.file().stored.is_none() && has_infinity(&data, &is_refused) {
         let what = format!("an infinite date or timestamp in column \"{name}\" of {location}");
         return Err(Error::unsupported(what).with_hint("Write NULL or a far date in its place."));
     }
@@ -54,22 +63,24 @@ fn may_hold(data_type: &DataType) -> bool {
 
 /// Arrow and Parquet have no infinity, and their readers would take it for a far date.
 pub fn refuse_to_export(values: &ArrayRef) -> Result<(), Error> {
-    if may_hold(values.data_type()) && has_infinity(&values.to_data(), false) {
+    let can_be = |kind: &DataType| !matches!(kind, DataType::Timestamp(TimeUnit::Nanosecond, _));
+    if may_hold(values.data_type()) && has_infinity(&values.to_data(), &can_be) {
         return Err(Error::unsupported("giving an infinite date or timestamp as Arrow or Parquet")
             .with_hint("Cast it to text, or select it only where isfinite() of it is true."));
     }
     Ok(())
 }
 
-fn has_infinity(data: &ArrayData, is_by_duckdb: bool) -> bool {
+/// Among the dates and timestamps whose type `counts`.
+fn has_infinity(data: &ArrayData, counts: &dyn Fn(&DataType) -> bool) -> bool {
     match data.data_type() {
+        own if own.is_temporal() && !counts(own) => false,
         DataType::Date32 => has(data, |day: i32| (day == i32::MAX) | (day == -i32::MAX)),
-        DataType::Timestamp(TimeUnit::Nanosecond, _) if !is_by_duckdb => false,
         own @ DataType::Timestamp(..) => {
             let [duckdbs, ours] = [i64::MAX, i64::MAX / micros_a_tick(own)].map(i64::unsigned_abs);
             has(data, |at: i64| (at.unsigned_abs() == duckdbs) | (at.unsigned_abs() == ours))
         }
-        _ => data.child_data().iter().any(|part| has_infinity(part, is_by_duckdb)),
+        _ => data.child_data().iter().any(|part| has_infinity(part, counts)),
     }
 }
 

@@ -76,6 +76,7 @@ impl Table {
             source: Source::Parquet {
                 files: files(Folders::new(&[self.dir.path().into()])),
                 stored: Arc::new(Stored {
+                    admits_infinity: false,
                     columns: fields.clone(),
                     table: fields.clone(),
                     fits: |_, _| true,

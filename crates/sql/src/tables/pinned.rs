@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::{Result, not_impl_err};
@@ -22,10 +22,10 @@ use super::remote::RemoteFiles;
 use super::schema::DECLARED;
 use pivotwell_executor::program;
 
-pub(super) const CHECKS_VALUES: ChecksValues = ChecksValues(|scan, column| {
+pub(super) const CHECKS_VALUES: ChecksValues = ChecksValues(|scan| {
     let provider = source_as_provider(&scan.source).ok();
     let table = provider.as_ref().and_then(|it| it.downcast_ref::<PinnedTable>());
-    table.is_some_and(|table| table.checks_values(column))
+    table.is_some_and(PinnedTable::checks_values)
 });
 
 /// It is lowered to a scan on the workers, and never executed by DataFusion. Nor is DataFusion told
@@ -112,20 +112,12 @@ impl PinnedTable {
         !matches!(self.files, Files::InSnapshot(..))
     }
 
-    /// Whether an undamaged file can have a value that a scan of this column refuses: one that its declared
-    /// type or its rules do not allow, any field of CSV, an infinite date, a time outside the day, or
-    /// another than its partition's.
-    fn checks_values(&self, column: &str) -> bool {
+    /// Whether an undamaged file can have a value that a scan refuses: one that a declared type does not
+    /// allow, or any field of CSV.
+    fn checks_values(&self) -> bool {
         let definition = &self.table.definition;
-        let is_checked = |it: &Field| Rules::of(it).is_required || holds_times(it.data_type());
         !definition.is_stored()
-            && (definition.declared
-                || match &definition.format {
-                    Format::Csv(_) => true,
-                    Format::Parquet { partitions } => partitions.iter().any(|it| it == column),
-                    Format::Iceberg(_) => false,
-                }
-                || definition.schema.field_with_name(column).is_ok_and(is_checked))
+            && (definition.declared || matches!(definition.format, Format::Csv(_)))
     }
 
     /// The files for each of a query's scans, of which `scans` has the filters.
@@ -179,14 +171,6 @@ impl PinnedTable {
             }
         };
         Ok(program::Table::Parquet { name: definition.name.clone(), schema })
-    }
-}
-
-fn holds_times(data_type: &DataType) -> bool {
-    match data_type {
-        DataType::List(part) | DataType::Map(part, _) => holds_times(part.data_type()),
-        DataType::Struct(fields) => fields.iter().any(|field| holds_times(field.data_type())),
-        other => other.is_temporal(),
     }
 }
 
