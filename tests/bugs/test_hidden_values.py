@@ -172,3 +172,12 @@ def test_n10_a_view_that_reads_no_checked_column_still_skips_rows(root, ada, tmp
     [(query,)] = outcome(root, "SELECT max(query_id) FROM system.queries")
     steps = f"SELECT max(output_rows) FROM system.query_steps WHERE query_id = {query}"
     assert outcome(root, steps)[0][0] < 1000
+
+
+@pytest.mark.parametrize(
+    "item", ["repeat('*', x)", "array_repeat(1, x)", "lpad(team, x)", "range(x)"]
+)
+@pytest.mark.xfail(strict=False, reason="sec5: 53200 tells of a hidden row")
+def test_sec5_nor_does_a_value_that_would_be_too_large(root, ada, item):
+    below, above = search_beside(root, ada, item, "int", "999999999")
+    assert below == above

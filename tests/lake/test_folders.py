@@ -116,3 +116,12 @@ def test_led3_a_link_doubles_no_rows(client, name, folder, tmp_path, links, days
     for table in (name, f"{name}_s"):
         assert client.run(f"SELECT day FROM {table} ORDER BY 1").rows == [(it,) for it in days]
         assert client.run(f"SELECT id FROM {table} WHERE day IS NULL").rows == []
+
+
+@pytest.mark.parametrize("ending", ["20260301", "1", "cafe"])
+@pytest.mark.xfail(strict=False, reason="lak14: the parts are hidden")
+def test_lak14_somebody_elses_staging_folder_hides_no_part(client, name, folder, ending):
+    for path in ("part-00000.parquet", "z.parquet", f"_staging-{ending}/a.parquet"):
+        folder(path)
+    client.execute(create(name, folder.location))
+    assert client.run(f"SELECT count(*) FROM {name}").rows == [(2,)]

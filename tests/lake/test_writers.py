@@ -218,3 +218,28 @@ def test_lak7_a_stranger_is_noticed_among_many_files(client, name, tmp_path, nam
     os.utime(tmp_path / "0002x.parquet", (0, 0))
     many_files(tmp_path)
     assert_fails(client, f"SELECT count(*) FROM {name}", state, "0002x.parquet")
+
+
+@pytest.mark.parametrize("source", ["PARQUET", "CSV", "folder"])
+@pytest.mark.parametrize(
+    ("kind", "text", "kept"),
+    [("bpchar", "ab  ", "ab"), ("name", "é" * 35, "é" * 31)],
+    ids=["bpchar", "name"],
+)
+@pytest.mark.xfail(strict=False, reason="led7: it is read as plain text")
+def test_led7_a_declared_text_is_cut_as_by_a_cast(client, name, tmp_path, source, kind, text, kept):
+    path = tmp_path / (f"v={text}" if source == "folder" else "plain") / "a"
+    path.parent.mkdir()
+    contents = {"PARQUET": file(v=[text]), "CSV": f"v\n{text}\n".encode(), "folder": file(id=[1])}
+    path.write_bytes(contents[source])
+    columns = f"(v {kind}{', id INT' * (source == 'folder')})"
+    client.execute(create(f"{name} {columns}", tmp_path, source.replace("folder", "PARQUET")))
+    found = client.run(f"SELECT v::text, length(v) FROM {name} WHERE v = '{kept}'").rows
+    assert found == [(kept, len(kept))]
+
+
+@pytest.mark.xfail(strict=False, reason="led7: it is read as plain text")
+def test_led7_so_are_the_items_of_an_array(client, name, tmp_path):
+    (tmp_path / "a.parquet").write_bytes(file(v=[["ab  ", None]]))
+    client.execute(create(f"{name} (v BPCHAR[])", tmp_path))
+    assert client.run(f"SELECT count(*) FROM {name} WHERE v[1] = 'ab'").rows == [(1,)]
