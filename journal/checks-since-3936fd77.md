@@ -9,7 +9,7 @@ Both were on a machine with a load of three times its cores, or more.
 | `81e85038` | `all_row_groups_of_a_slice_…`, and p55 in `test_lost_journal.py` | Their scenes depended on their pace. |
 | | The statements' fuzzer | Its `TRUNCATE`. |
 | `3c86ffc3` | The checker's scenario `keys` | A bug of [sto5's fix](bugs/sto5-a-keyed-write-that-never-commits.md). |
-| | `test_a_shuffle_counts_its_rows_bytes_and_peers` | It counted 7.5 of the workers' 8.9 s. We suspect the kernel's time on the crowded machine, and did not prove it. It and its sibling now run among the tests that count time, with the same bound. |
+| | `test_a_shuffle_counts_its_rows_bytes_and_peers` | [run10](bugs/run10-a-shuffles-time-is-undercounted.md), which is open. It was also the only failure of a quiet run on `4d93c5f0`. |
 | | An expected failure of p41 passed | Not proved. Bounds could skip the lost file, or a copy could reach the disk that was emptied first. The scene now rules out both. |
 
 Nobody else has checked the last two changes.
