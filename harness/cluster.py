@@ -1,28 +1,35 @@
 """A cluster on this machine, one process a node, and the faults that can befall a node.
 
-The cluster runs in a process group of its own, so that no node outlives `stop`.
+The cluster runs in a process group of its own, so that no node outlives `stop`. Its ports are held
+until the `with` block ends, so that a node can be restarted after `stop` too.
 """
 
+import collections
 import contextlib
 import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import threading
 import time
 import urllib.request
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import psycopg
 
-from harness import paths
+from harness import paths, ports
 from harness.postgres import Postgres
 
 _PATIENCE_SECONDS = 60
 _SLOWED_TURN_SECONDS = 0.01
+_REPORTED_LOGS = 10
+_REPORTED_LINES = 20
+_REPORTED_BYTES = 6000
 #: With `postgres`, every cluster that is not told otherwise gets a server for its catalog.
 _CATALOG = os.environ.get("PIVOTWELL_TEST_CATALOG", "sqlite")
 
@@ -48,6 +55,15 @@ def _move_sqlite(source: Path, target: Path) -> None:
     target.mkdir(exist_ok=True)
     for path in source.glob("catalog.db*"):
         path.rename(target / path.name)
+
+
+def _end_of(log: Path) -> str:
+    try:
+        with log.open("rb") as file:
+            file.seek(max(log.stat().st_size - _REPORTED_BYTES, 0))
+            return "\n".join(file.read().decode(errors="replace").splitlines()[-_REPORTED_LINES:])
+    except OSError:
+        return ""
 
 
 def parent_of(pid: int) -> int:
@@ -177,6 +193,11 @@ class RemoteCluster:
 class Cluster:
     """Runs `pivotwell cluster` for the length of a `with` block. It may be started again."""
 
+    #: Those that have been started, and whose blocks have yet to end.
+    in_use: "weakref.WeakSet[Cluster]" = weakref.WeakSet()
+    #: Each `report` is from just before a block ended.
+    last_reports: collections.deque[str] = collections.deque(maxlen=3)
+
     def __init__(
         self,
         folder: Path,
@@ -206,13 +227,18 @@ class Cluster:
             self._command += ["--allow-path", path]
         self._environment = os.environ | (environment or {})
         self._processes: list[subprocess.Popen] = []
+        self._ports: dict[str, socket.socket] = {}
+        self._unheld: set[str] = set()
 
     def __enter__(self) -> "Cluster":
         self.start()
         return self
 
     def __exit__(self, *_) -> None:
+        self._leave_report()
         self.stop()
+        while self._ports:
+            self._ports.popitem()[1].close()
         if self.postgres:
             self.postgres.close()
 
@@ -235,6 +261,9 @@ class Cluster:
             node.doors = {door: n[door] for door in described if door in n}
             self.nodes.append(node)
         self.addresses = described
+        listening = {it for node in self.nodes for it in [node.address, *node.doors.values()]}
+        self._ports |= ports.shared_with(process.pid, listening)
+        self._unheld = listening - self._ports.keys()
 
     def stop(self) -> None:
         for process in self._processes:
@@ -249,6 +278,11 @@ class Cluster:
                     os.killpg(process.pid, signal.SIGKILL)
             process.wait()
         self._processes = []
+        # Where the sockets could not be shared, this is the first moment at which to bind others.
+        while self._unheld:
+            address = self._unheld.pop()
+            with contextlib.suppress(OSError):
+                self._ports[address] = ports.reserve(address)
 
     def restart(self, node: Node, empty_disk: bool = False) -> subprocess.Popen:
         """Starts a node again, first killing it if it lives. It may not be ready on return."""
@@ -286,6 +320,22 @@ class Cluster:
 
     def log_of(self, node: Node) -> str:
         return (self.folder / "logs" / f"{node.name}.log").read_text()
+
+    def report(self) -> str:
+        """Which nodes have ended, and the ends of the logs, theirs first."""
+        codes = {process.pid: process.poll() for process in self._processes}
+        ended = [node for node in self.nodes if not node.alive]
+        lines = [f"{self.folder}: {len(ended)} of {len(self.nodes)} nodes have ended"]
+        for node in ended:
+            code = codes.get(node.pid)
+            lines.append(f"{node.name} has ended" + ("" if code is None else f" with {code}"))
+        names = dict.fromkeys(node.name for node in ended + self.nodes)
+        # A node that `restart` has started writes to the first.
+        logs = [self.log, *(self.folder / "logs" / f"{name}.log" for name in names)]
+        for log in logs[:_REPORTED_LOGS]:
+            if end := _end_of(log):
+                lines += [f"==> {log.name}", end]
+        return "\n".join(lines)
 
     def own_restarts(self) -> tuple[int, int]:
         """How often workers have restarted themselves, and how often they were told to for wear.
@@ -327,7 +377,12 @@ class Cluster:
         url = f"postgresql://analyst@{address}/pivotwell"
         return psycopg.connect(url, **{"autocommit": True, **options})
 
+    def _leave_report(self) -> None:
+        Cluster.in_use.discard(self)
+        Cluster.last_reports.append(self.report())
+
     def _spawn(self, command: list, group: int | None = None) -> subprocess.Popen:
+        Cluster.in_use.add(self)
         with self.log.open("a") as log:
             process = subprocess.Popen(
                 command,

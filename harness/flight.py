@@ -34,6 +34,60 @@ def query(sql: str) -> flight.FlightDescriptor:
     return flight.FlightDescriptor.for_command(command("CommandStatementQuery", body))
 
 
+def fields(encoded: bytes) -> dict[int, bytes]:
+    """Those of a protocol buffer, all of which have a length."""
+    found, rest = {}, iter(encoded)
+    for key in rest:
+        length, shift = 0, 0
+        for byte in rest:
+            length, shift = length | (byte & 127) << shift, shift + 7
+            if byte < 128:
+                break
+        found[key >> 3] = bytes(next(rest) for _ in range(length))
+    return found
+
+
+class SqlClient:
+    """Makes the calls of Arrow's `FlightSqlClient`. It repeats the pass of its login, if any."""
+
+    def __init__(self, address: str, *login: str) -> None:
+        self.client = flight.connect(f"grpc://{address}")
+        headers = [self.client.authenticate_basic_token(*login)] if login else []
+        self.options = flight.FlightCallOptions(headers=headers)
+
+    def run(self, sql: str, transaction: bytes = b"") -> list:
+        """The first column of its answer."""
+        return self._ask("CommandStatementQuery", field(1, sql.encode()) + field(2, transaction))
+
+    def prepare(self, sql: str, transaction: bytes = b"") -> bytes:
+        return self._act("CreatePreparedStatement", field(1, sql.encode()) + field(2, transaction))
+
+    def execute(self, prepared: bytes) -> list:
+        return self._ask("CommandPreparedStatementQuery", field(1, prepared))
+
+    def begin(self) -> bytes:
+        return self._act("BeginTransaction", b"")
+
+    def end(self, transaction: bytes, commit: bool) -> None:
+        self._act("EndTransaction", field(1, transaction) + bytes([16, 1 if commit else 2]))
+
+    def set_option(self, name: str, value: str) -> None:
+        entry = field(1, name.encode()) + field(2, field(1, value.encode()))
+        list(self.client.do_action(("SetSessionOptions", field(1, entry)), self.options))
+
+    def _ask(self, name: str, body: bytes) -> list:
+        descriptor = flight.FlightDescriptor.for_command(command(name, body))
+        endpoints = self.client.get_flight_info(descriptor, self.options).endpoints
+        tables = [self.client.do_get(it.ticket, self.options).read_all() for it in endpoints]
+        return [value for table in tables for value in table[0].to_pylist()]
+
+    def _act(self, name: str, body: bytes) -> bytes:
+        """The first field of the result, if there is one."""
+        action = flight.Action(name, command(f"Action{name}Request", body))
+        results = [it.body.to_pybytes() for it in self.client.do_action(action, self.options)]
+        return fields(fields(results[0])[2])[1] if results else b""
+
+
 def ticket(query_id: int, rows: int, checkpoint: int | None = None) -> bytes:
     """For a query's answer after its first `rows` rows, the last of which had that checkpoint."""
     handle = f"query/{query_id}/{rows}" + ("" if checkpoint is None else f"/{checkpoint}")

@@ -26,12 +26,17 @@ class Proxy:
         time.sleep(1)
 
     def _accept(self) -> None:
-        with self._listener, contextlib.suppress(ConnectionRefusedError):
-            while True:
-                ends = self._listener.accept()[0], socket.create_connection(self._target)
-                self._pairs.append(ends)
-                for pair in [ends, ends[::-1]]:
-                    threading.Thread(target=self._pass_on, args=pair, daemon=True).start()
+        """It goes on while the target is away, so that its port is never a stranger's."""
+        while True:
+            near = self._listener.accept()[0]
+            try:
+                ends = near, socket.create_connection(self._target)
+            except OSError:
+                near.close()
+                continue
+            self._pairs.append(ends)
+            for pair in [ends, ends[::-1]]:
+                threading.Thread(target=self._pass_on, args=pair, daemon=True).start()
 
     def _pass_on(self, source: socket.socket, target: socket.socket) -> None:
         with contextlib.suppress(OSError):

@@ -152,6 +152,7 @@ class TestBed(Cluster):
         self._undo = contextlib.ExitStack()
 
     def __exit__(self, *_: object) -> None:
+        self._leave_report()
         self._undo.close()
 
     def start(self) -> None:

@@ -36,8 +36,10 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [What does a definition promise about files that others write?](declared-limits.md) | Limits are checked on the values that are read, and a line that readers disagree on is refused. |
 | [How does a view hide rows from a planner that reorders everything?](hiding-views.md) | What cannot fail goes in, a computed column keeps the rest out, and plans and counts are withheld whole. |
 | [What if a view can fail on a row that it hides?](isolated-views.md) | It is computed whole, before anything of its reader's. |
+| [What keeps the value beneath a NULL from being read?](beneath-nulls.md) | Operands of functions and pages of answers are blanked. |
 | [Who resolves names?](binder.md) | A binder of our own. |
 | [How are types that share an Arrow type told apart?](declared-types.md) | By one `SqlType`, with one rule for where types meet. |
+| [What becomes of a view whose text is read otherwise?](rereading-stored-views.md) | It is respelled once, keeps its columns, and gets the right rows. |
 | [Which order do rounds and series keep?](unasked-order.md) | Their own, carried as a column to whatever can observe it. |
 | [Which subplans are computed once?](shared-subplans.md) | Volatile `WITH` queries by name, and equal aggregates by meaning. |
 | [What is a worker sent?](worker-loop.md) | Fragments of ids that it compiles itself, over one stream that is its incarnation. |
@@ -59,8 +61,8 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Why did lookups wait for 23 seconds?](overdue-queries.md) | Underestimated queries were all overdue, and were served as they came. Now the shortest go first. |
 | [Why did stages end late?](stragglers.md) | They waited for slow workers, which are now remembered, relieved of their files and raced early. |
 | [How long to wait for a silent worker?](recovery.md) | Hardly at all, since a second attempt is harmless. With what the simulator found. |
-| [Why are healthy workers called slow?](false-alarms.md) | A hot key is enough on 64 workers. It is reproduced, with counts, and not yet mended. |
-| [How should recovery weigh its cost?](recovery-by-cost.md) | One rule in place of three verdicts. It is a design, and not built. |
+| [Why are healthy workers called slow?](false-alarms.md) | A hot key is enough on 64 workers. These are the counts from before [its fix](bugs/n29-healthy-holders-were-called-slow.md). |
+| [How should recovery weigh its cost?](recovery-by-cost.md) | Suspicion starts work, and only certainty destroys it. The accounts of waiting time are a design, and not built. |
 | [What does a broken link cost?](detours.md) | A detour through a third worker, or at last through the coordinator. Only a worker that many cannot reach is left out. |
 | [Why did statements fail for no reason?](needless-failures.md) | A worker was believed that a file was lost, a write was not allowed to start over, and a last holder was not waited for. |
 | [How does a query outlive its coordinator?](takeover.md) | A journal of the state machines' inputs is replayed, and the workers say what still exists. |
@@ -108,3 +110,5 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Why did Ballista go?](without-ballista.md) | It supplied only an abort handle. |
 | What did the checks find? | [Runs of the checker, the fuzzers and the simulator](test-runs.md), and of [the independent check](promise-check-runs.md). |
 | [What did the correctness fixes cost?](cost-of-the-fixes.md) | Up to 5.7 ms for a small statement, perhaps a tenth of TPC-H's time, and new formats. |
+| [What did the checks of the later fixes find?](checks-since-3936fd77.md) | Over 50 more bugs, several of them made by the fixes. |
+| [Which work is in history, and not in the product?](unreleased-work.md) | Features, and three commits of fixes that await the whole suite. |

@@ -56,7 +56,7 @@ Smaller choices:
 Each seed has 1 to 9 workers in up to 3 zones, 1 to 3 coordinators and 600 steps. Records arrive late, out of order or unanswered. It models the coordinator's
 steps, and does not run its Tokio code or the records' encoding.
 
-All 100,000 seeds pass. They are model runs, with these events:
+All 100,000 seeds passed, as it was then. They are model runs, with these events:
 
 | Event | Count | Event | Count |
 |---|---|---|---|
@@ -112,3 +112,78 @@ emptied and only the answers are judged. A rollback that leaves no trace strikes
 - The table `commits` keeps 65,536 rows. A coordinator that sleeps through more starts again.
 - Each replica reserves 4 MiB. A record over 1 MiB is staged outside that reserve, so a disk that is quite full cannot take a snapshot.
 - A worker that comes or goes may cause two commits, so an older backup needs `RECOVER` more often.
+
+## Histories, and proofs that hold
+
+This section is later than those above, and replaces what they say of `home.rs` and of the simulation's assumptions.
+
+Independent tests of `3936fd77` found a dozen more ways for the catalog to go back. Each was reproduced on that program first. They had three roots.
+
+| Root | Bugs | The rule now | Its one place |
+|---|---|---|---|
+| An acceptance covered every commit of a lower revision, also later ones | ops1, led14, led13, ops3, L28 | A commit is given up only by its id. Histories that have parted are both kept. | `history.rs`, `Epochs::account_for` |
+| A quorum could be one disk | ops4, n5 | One worker to a name, and no set below two without an administrator. | `Claims`, `ReplicaSet::wanted` |
+| A proof had shortcuts, and lasted for ever | gap3, n1 to n4, p26 | Only replicas prove a catalog. Where another may have gone on, each statement asks them. | `judge`, `renews` |
+
+### Options
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| What does an acceptance give up? | The commits of the disks that it sees, with all their ancestors, which it reads from their replicas. | Only the last commits: a worker that was away returns with an earlier one, and stops the cluster. Times: no answer may rest on clocks. |
+| May a recovery take a commit out? | Only from a copy, and only if a quorum of that copy's own set has seen it given up. | Never: then Tuesday's backup is useless once Monday's was accepted. Whenever it was given up: a trial on a copied folder then rolls the cluster back. |
+| How is a proof renewed? | By a question after the statement has begun, as in Raft's read index. | A lease: it leaves old answers for its length, and does nothing for a restore in place. |
+| Who renews? | A coordinator that has seen another, or a standby. | Every one on PostgreSQL: a lone server's queries would stop without a quorum, for no gain. |
+| Who may vouch while a replica is absent? | Nobody beside a copy. Otherwise workers that were never away, and others only beside an intact record. | Those workers beside a copy too, as at first: [ops26](bugs/ops26-refused-workers-vouch-for-a-backup.md). |
+
+### The simulation
+
+It now has files and their deletion, an old primary beside the new one, cuts, trials of backups, machines that are rolled back whole, and given-up workers that
+return beside a backup. Half of the seeds have neither two primaries nor renewals, so the first three rules are still checked alone. Each seed has 700 steps.
+It does not model `set-aside/`. It still assumes the limits in `docs/catalog.md`.
+
+All 100,000 seeds pass, with 543,216 confirmed changes, 1,266,500 answers, 40,222 second primaries, 8,516 trials and 12,136 such returns. The last recovery
+gave a proof in 76,174. It was refused in 17,707 with too many damaged disks, and in 6,119 in which a replica was gone for good or two histories were left.
+
+| Taken out | Of 10,000 seeds fail |
+|---|---|
+| A new commit before a closed epoch's files are deleted | 10 |
+| Giving up by id | 52 |
+| Two replicas through drains | 48 |
+| The renewal | 22 |
+| Doubt of workers that were away | 222 |
+
+It found two things that reading had not:
+
+- **A recovery reopened an epoch whose files had been deleted** (seed 6218). A record does not say which epochs are closed, so a recovery now closes all.
+- **A trial's worker alone could prove a restored backup** beside a few of the cluster's that had no news (seed 22799). If only strangers have an accepted history,
+  the backup's own set must now be heard in full.
+
+Three of its failures were the judge's. One was the second of two acceptances that each had the other's workers away. One was a commit that was on a quorum before an acceptance
+gave it up, and whose client heard late. One was a refusal after the set had shrunk to disks that were damaged already.
+
+### What it costs
+
+- More cases need `ACCEPT CATALOG`: all nodes on scratch disks, a start with most replicas gone, and a restore or a reboot of all machines with one replica gone.
+- With several coordinators each statement makes one more call, and on PostgreSQL queries stop without the replicas.
+- Two workers make no change while one restarts.
+
+## The checks of these rules
+
+An independent test of the fixes above found ops24 to ops37. The runs below were made while those were mended, on a busy machine of 32 cores.
+
+| Check | Run it with | Outcome |
+|---|---|---|
+| The simulation, on new seeds | `PIVOTWELL_FIRST_SEED=1000000 PIVOTWELL_SEEDS=100000`, as above | It found a case of [ops36](bugs/ops36-a-recovery-takes-a-trials-history.md). Since then all pass, with 544,675 confirmed changes, 1,257,120 answers and 87,972 namesakes. 76,091 end with a proof. |
+| Real processes under load: a standby that lags, a second primary, or a SQLite file that goes back | `pytest tests/test_catalog_losses.py -m ''` | 100 of 100 tries at `3c86ffc3`, with 2,248 confirmed transactions. Each recovery succeeded at once. |
+| Each call to the database fails in turn: 16 kinds of statement through 7 ways to commit, each pair with one of 5 faults | `pytest tests/test_failing_calls.py -m ''` | 112 of 112 at `3c86ffc3`, in 9,401 statements: 7,450 successes, 1,835 plain errors and 116 in doubt. It needs a network to the database, so it does not cover SQLite. |
+| Random transactions on shared clients and passes, beside cuts, restarts and failovers | `pytest tests/test_random_transactions.py -m ''` | 20 of 20 seeds at `3c86ffc3`. Of 13,937 transactions, 1,143 were confirmed. Most others were refused at once, as on a connection that had one open. |
+| pgx 5.5.5 after a refused `CopyFrom` of 2 and of 200,000 rows, in its five modes | A program that is not kept | Each later statement got its own answer. |
+
+With a rule taken out, so many of 10,000 seeds fail: 11 without the commit before a deletion, 51 without giving up by id, 50 without two
+replicas through drains, and 27 without the renewal.
+
+The simulation takes it as given that one worker has a name at a time. It lets a namesake take the name over, with an empty disk or with the one that it had before.
+It now excuses a last refusal for an absent replica, and not for any absent worker, and at least 70% of the seeds must end with a proof.
+
+Three failures were the checks' own. The proxy leaked connections. ADBC's `executescript` commits what came before it. And an export that had been
+confirmed was held against the `commit()` that failed after it.

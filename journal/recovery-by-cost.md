@@ -1,7 +1,7 @@
 # One rule of recovery, by cost
 
-**This is a design. None of its steps is built, and its numbers for the rule are proposals that no run has tested.**
-What it says of today's code was read from the code.
+**[What was built](#what-was-built) is the part that progress needs.** The rest is a design, whose numbers no run has tested.
+"Today" below is the code of `3936fd77`, before that part.
 
 ## The problem
 
@@ -163,3 +163,40 @@ passed: a rename had also changed the hints of three errors, such as "Run the qu
 | Two copies of every exchange | It doubles the bytes of every shuffle, and the network already bounds them on many machines. |
 | Resume a reply at a row number, from another attempt | The attempts differ in order, so rows would be doubled and missed. |
 | Make attempts identical byte for byte | It needs a fixed order of arrival from all holders, which is again the pace of the slowest. |
+
+## What was built
+
+For [n14](bugs/n14-stalls-destroyed-work.md): steps 1 and 3 in a simpler form, expiring verdicts, and the cure for the quadratic walk.
+The code is `execution/suspicion.rs` and `ledger/reserves.rs` in the scheduler.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| A silent worker's attempts leave the ledger uncancelled, and are reinstated when it speaks | Racing them as stragglers | A race needs an idle slot and whole inputs, so it may never start. A waiting slice always does. A silent worker cannot report before it is heard, so nothing is missed. |
+| The ledger names one copy of an output. The other is in reserve, or kept for the attempts that began with it | Two sources in a manifest (steps 4 to 6) | An attempt keeps its manifests, so it cannot mix two copies. No entry of the journal is new: reopening was never journaled, so taking back need not be. |
+| A reader waits for as long as it had worked | Stopping it once the replacement has committed (step 3) | In rec12 the inputs take milliseconds and the reader 12 s, so that would still never end. |
+| The coordinator tells readers to keep waiting, twice a second | A longer timeout of reads | A holder that sends heartbeats and that nobody can call must still be reported within seconds. |
+| A grace that doubles with each false alarm of the query | The account of stalled slot time (step 2) | Ski rental alone does not end: with stalls of 3 s in every 5, no reader is ever older than the stall. And if stalls overlap, an exchange is never whole, so no reader starts. |
+
+What went wrong on the way:
+
+- Stranded readers held every place, so the recomputation that they waited for could not start. It now gets one place more. A story found that, and no seed did, since the readers' wait is bounded.
+- The order to wait was at first a lease on the clock. By reading, a reader that was itself paused would wake to an expired lease, and fail at once. It now counts intervals, as its timeout does.
+- The simulator at first let each worker stall for half of the time. Two workers are then never awake together, no read between them can succeed, and 22 of 600 seeds failed. The bound is now a third.
+- Seed 72005014 ended in 40001 under stalls alone. Each stall had a volatile filter's unread rows drawn again, until the `LIMIT` above it had too few. From its second suspicion on,
+  a query whose client has rows now waits for the silent holder of such an output, for the 60 s that it has to come back.
+- Seed 72224789 failed in the same way past that rule. We first guessed that the query had started over eight times, and were wrong. Now any query that has had a false alarm waits so.
+
+### What was shown
+
+`benchmarks.recovery`, with the quick build on a machine whose load was 30 to 60. A worker pauses for 1.5 s in every 10. Every answer was exact.
+
+| Flags | Calm, seconds | Under pauses, seconds | % repeated | Before |
+|---|---|---|---|---|
+| `--workers 5 --memory 512MiB --rows 4000000` | 50 | 56, 61, 67 | 3.9, 1.4, 0.1 | Unfinished at 180 s, with 67% repeated |
+| None: 64 workers and a hot key | 25, 25 | 24, 22, 24 | 3.9, 1.2, 1.6 | 3.3 to 6.7% |
+
+On 64 the query is short of a minute, and only one pause was long enough to count as silence. 240 workers had [one run](bugs/n41-a-hot-key-on-starved-workers.md).
+Not run: the shuffle of 770,000 slices, and `regret.py`, which needs a quiet machine. [a24](bugs/a24-short-queries-and-a-pause.md) stays open, since a short query still waits 0.75 s for a paused worker.
+
+The simulator played 45,000 new seeds from 72200000, each in all seven ways, of which only 72224789 failed. After its fix it played 28,000 from 72300000,
+of which [one failed](bugs/run9-rows-lost-beside-a-crashing-query.md), as it did before all of this. The aim was 100,000.

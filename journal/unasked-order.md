@@ -34,6 +34,5 @@ series' `bigint` beside it. Emitting the partial lists in portions did not help:
 A list of other values still needs up to three times its former room, so `string_agg(v::text, ',')` over a million rows fails there, where it answered.
 That is [a23](bugs/a23-a-giant-total-beside-small-groups.md)'s limit, met sooner.
 
-**Left.** The slices of a long series reach the client in any order, and so they do a `LIMIT` above a condition if there are more than a million rows.
-A sort would hold back the first row of an endless series. The right fix is to release those slices in order, as those of a sort are.
+**Since then,** [a long series](bugs/n7-the-order-of-a-long-series.md) and [the items of a column](bugs/sql9-the-items-of-a-column.md) keep their order too.
 Rows of one round have no order on workers.

@@ -81,6 +81,24 @@ def test_without_a_quorum_a_change_is_refused_and_queries_go_on(tmp_path, catalo
             assert waiting.result() == []
 
 
+def test_n34_nothing_commits_in_the_moment_after_the_quorum_is_seen_to_be_gone(tmp_path):
+    with started(tmp_path, workers=1) as cluster, cluster.connect() as connection:
+        (worker,) = cluster.workers
+        for _ in range(5):
+            await_replicas(cluster, [worker])
+            connection.execute("BEGIN; CREATE VIEW v AS SELECT 1")
+            connection.execute("SET LOCAL statement_timeout = '1s'")
+            os.kill(worker.pid, signal.SIGKILL)
+            # No sleep: the disk registry follows by itself within 20 ms.
+            while cluster.active_workers() != 0:
+                pass
+            with pytest.raises(psycopg.errors.QueryCanceled):
+                connection.execute("COMMIT")
+            cluster.restart(worker)
+            wait_until(lambda: cluster.active_workers() == 1, "the worker")
+            assert state_of(cluster, "SELECT * FROM v") == "42P01"
+
+
 def test_a_user_is_locked_out_without_any_worker_but_that_is_not_confirmed(tmp_path):
     def as_user(user: str, sql: str) -> str | None:
         try:
@@ -137,12 +155,12 @@ def test_an_administrator_goes_on_after_a_zone_is_lost_for_good(tmp_path, zones)
 
 @pytest.mark.parametrize("coordinators", [1, 2])
 def test_workers_that_drain_at_once_hand_their_replicas_over(tmp_path, coordinators):
-    with started(tmp_path, workers=4, coordinators=coordinators) as cluster:
-        left, *leaving = cluster.workers
+    with started(tmp_path, workers=5, coordinators=coordinators) as cluster:
+        left, leaving = cluster.workers[:2], cluster.workers[2:]
         for worker in leaving:
             os.kill(worker.pid, signal.SIGTERM)
         wait_until(lambda: not any(it.alive for it in leaving), "them to exit")
-        assert replicas(cluster) == [left.name]
+        assert replicas(cluster) == [it.name for it in left]
         assert run(cluster, "CREATE VIEW v AS SELECT 1") == []
 
 
@@ -184,8 +202,9 @@ def test_a_disk_does_not_vouch_under_the_name_of_a_replica_that_it_never_was(tmp
             cluster.restart(worker)
         await_workers(cluster, 3)
         assert state_of(cluster, SOON + "SELECT * FROM v") == "57014"
-        cluster.restart(told[1])
-        await_workers(cluster, 4)
+        for worker in told[1:]:
+            cluster.restart(worker)
+        await_workers(cluster, 5)
         assert run(cluster, RECOVER) == []
         assert run(cluster, "SELECT * FROM v") == [(2,)]
 
@@ -249,6 +268,8 @@ def test_a_recovery_follows_the_set_to_workers_that_the_backup_never_had(tmp_pat
         for worker in new[:2]:
             cluster.restart(worker)
         await_workers(cluster, 3)
+        assert state_of(cluster, SOON + RECOVER) == "57014"
+        cluster.restart(new[2])
         assert run(cluster, RECOVER) == []
         assert run(cluster, "SELECT * FROM v") == [("last",)]
 

@@ -1,7 +1,9 @@
 """The console, in headless Chromium. Every page must also keep its content security policy."""
 
 import contextlib
+import os
 import re
+import signal
 import socket
 import threading
 from collections.abc import Iterator
@@ -155,6 +157,23 @@ def test_a_running_query_shows_its_progress_and_a_fault_and_is_cancelled(own, vi
         page.get_by_role("button", name="Cancel").click()
         expect(page.locator(".state.cancelled")).to_be_visible()
         assert wait_until(lambda: errors, "the client's error")[0].sqlstate == "57014"
+
+
+def test_n32_a_killed_worker_is_shown_as_lost_until_it_is_back_or_retired(own_cluster, visit):
+    back, retired, drained, _ = own_cluster.workers
+    page = visit(own_cluster, "/workers")
+    os.kill(drained.pid, signal.SIGTERM)
+    wait_until(lambda: not drained.alive, "the drain")
+    back.kill()
+    expect(page.locator(".health.warn")).to_have_text("2 workers, 1 lost")
+    own_cluster.restart(back)
+    expect(page.locator(".health.good")).to_have_text("3 workers")
+    retired.kill()
+    expect(page.get_by_text(f"Lost: {retired.name}")).to_be_visible()
+    assert "pivotwell_workers_lost 1" in ask(own_cluster.addresses["http"], "/metrics").text
+    with own_cluster.connect() as connection:
+        connection.execute(f"ALTER WORKER '{retired.name}' RETIRE")
+    expect(page.locator(".health.good")).to_have_text("2 workers")
 
 
 def test_another_coordinators_query_is_shown_and_cancelled(tmp_path, visit):

@@ -5,7 +5,6 @@ import os
 import re
 import resource
 import signal
-import socket
 import time
 import urllib.error
 import urllib.request
@@ -19,6 +18,7 @@ import pytest
 from harness.bystander import Bystander, MemoryWatch
 from harness.client import Client
 from harness.cluster import Cluster, wait_until
+from harness.ports import free_address
 from harness.preload import preloading
 from tests.fuzz import calls
 
@@ -226,8 +226,7 @@ def test_a_signal_from_outside_counts_against_no_query(tmp_path):
 
 
 def test_a_worker_that_must_restart_is_not_ready(tmp_path, broken_library):
-    with socket.create_server(("127.0.0.1", 0)) as unused:
-        address = f"127.0.0.1:{unused.getsockname()[1]}"
+    address = free_address()
 
     def readiness() -> str:
         try:

@@ -14,6 +14,7 @@ import pytest
 
 from harness import paths
 from harness.cluster import Cluster, RemoteCluster, wait_until
+from harness.ports import free_address
 from harness.postgres import Postgres
 
 ENDLESS = "SELECT count(*) FROM generate_series(1, 1000000000000) t(n) WHERE n % 7 = 3"
@@ -36,11 +37,6 @@ def with_flags(command: list[str], **flags) -> list[str]:
     for name, value in flags.items():
         command[command.index(f"--{name}") + 1] = str(value)
     return command
-
-
-def free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as held:
-        return f"127.0.0.1:{held.getsockname()[1]}"
 
 
 @contextlib.contextmanager

@@ -1,5 +1,6 @@
 """A `LIMIT` that keeps the order of its rows does no work for the rows beyond it."""
 
+import psycopg
 import pytest
 
 from tests.bugs import known_issue
@@ -48,9 +49,67 @@ def test_a_short_series_ends_at_its_limit(agree, sql):
     agree(f"SET statement_timeout = '60s'; {sql}")
 
 
-@known_issue(
-    "under a LIMIT, a condition meets all rows of a series of 100,000 to a million",
-    fails_with="AssertionError.*22012",
-)
 def test_a_longer_series_ends_at_its_limit(agree):
     agree("SELECT g FROM generate_series(1, 900000) g WHERE 10 / (800000 - g) >= 0 LIMIT 3")
+
+
+@known_issue(
+    "under a LIMIT, a condition can meet the later slices of a long series",
+    strict=False,
+    fails_with="AssertionError.*22012",
+)
+def test_a33_a_limit_is_not_failed_by_a_later_slice(agree):
+    agree("SELECT g FROM generate_series(1, 900000) g WHERE 10 / (g < 100000)::int > 0 LIMIT 3")
+
+
+ENDLESS = "WITH RECURSIVE r(n) AS (SELECT id FROM u WHERE id = 1 UNION ALL SELECT n + 1 FROM r)"
+
+
+@cases(
+    numbered="SELECT n, row_number() OVER () FROM r LIMIT 3",
+    skipped="SELECT n, lag(n) OVER (), lag(n, 2) OVER () FROM r WHERE n % 2 = 0 LIMIT 2 OFFSET 2",
+    running="SELECT sum(n) OVER (ROWS UNBOUNDED PRECEDING) FROM r LIMIT 4",
+    nested="SELECT m + 1 FROM (SELECT row_number() OVER () AS m FROM r) s LIMIT 1 + 2",
+)
+def test_n16_a_limit_ends_a_recursion_under_a_window(agree, sql):
+    agree(f"SET statement_timeout = '60s'; {ENDLESS} {sql}")
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "count(*) OVER ()",
+        "ntile(2) OVER ()",
+        "last_value(n) OVER ()",
+        "row_number() OVER (ORDER BY n DESC)",
+        "sum(n) OVER (RANGE UNBOUNDED PRECEDING)",
+        "sum(n) OVER (ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
+        "lag(n, -4) OVER ()",
+        "lead(n) OVER (ROWS UNBOUNDED PRECEDING)",
+    ],
+)
+def test_a_window_under_a_limit_sees_the_later_rounds_that_it_needs(agree, call):
+    agree(f"{ENDLESS[:-1]} WHERE n < 9) SELECT n, {call} FROM r LIMIT 3")
+
+
+@pytest.fixture(scope="module")
+def large(servers):
+    with psycopg.connect(servers[1], autocommit=True) as connection:
+        connection.execute("CREATE TABLE large AS SELECT id FROM generate_series(1, 200000) id")
+
+
+@pytest.mark.parametrize("join", ["r LEFT JOIN large", "large RIGHT JOIN r"])
+def test_n16_a_limit_ends_a_recursion_that_an_outer_join_keeps(ours, large, join):
+    ours.execute("SET statement_timeout = '60s'")
+    rows = ours.execute(f"{ENDLESS} SELECT n, id FROM {join} ON id = n - 1 LIMIT 3").fetchall()
+    assert rows == [(1, None), (2, 1), (3, 2)]
+
+
+@known_issue(
+    "a LIMIT does not end an endless recursion that is inner-joined to a large table",
+    fails_with="57014",
+)
+def test_run8_a_limit_ends_a_recursion_past_an_inner_join(ours, large):
+    ours.execute("SET statement_timeout = '3s'")
+    rows = ours.execute(f"{ENDLESS} SELECT n FROM r JOIN large ON id = n LIMIT 3").fetchall()
+    assert rows == [(1,), (2,), (3,)]

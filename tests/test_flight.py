@@ -16,6 +16,7 @@ from pyarrow import flight
 
 from harness import flight as wire
 from harness.cluster import Cluster, wait_until
+from harness.web import ask
 
 ENDLESS = "SELECT value FROM generate_series(1, 1000000000000)"
 SILENT = f"SELECT sum(value % 7) FROM ({ENDLESS})"
@@ -328,3 +329,29 @@ def test_q46_an_interval_that_arrow_cannot_hold_is_refused(arrow, value):
             cursor.fetch_arrow_table()
         cursor.execute(f"SELECT justify_hours({long})")
         assert tuple(cursor.fetch_arrow_table()[0][0].as_py()) == (0, 125_000, 0)
+
+
+def test_cli8_an_empty_table_of_values_inserts_nothing_and_spares_its_transaction(own_cluster):
+    some = pyarrow.table({"id": [1, 2]})
+    with wire.connect(own_cluster) as connection, connection.cursor() as cursor:
+        cursor.execute("CREATE TABLE parts (id int)")
+        for part in some, pyarrow.Table.from_batches([], some.schema), some.slice(0, 0):
+            cursor.executemany("INSERT INTO parts VALUES (?)", part)
+        connection.commit()
+        assert fetch(connection, "SELECT id FROM parts ORDER BY id") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("options", ["", "(FORMAT csv, DELIMITER '|', NULL 'N')"])
+def test_cli6_copy_to_stdout_is_refused_where_its_format_cannot_be_obeyed(small, arrow, options):
+    sql = f"COPY (SELECT 1 AS a, NULL AS b) TO STDOUT {options}"
+    with pytest.raises(adbc.Error, match="(?s)0A000.*--format csv"):
+        fetch(arrow, sql)
+    console = ask(small.cluster.addresses["http"], "/api/sql", {"sql": sql, "limit": 1})
+    assert console.json["problem"]["sqlstate"] == "0A000"
+
+
+@pytest.mark.parametrize("rows", [0, 7])
+def test_rec8_the_ticket_of_a_query_that_the_catalog_lacks_fails_with_40001(small, rows):
+    ticket = flight.Ticket(wire.ticket(1 << 62, rows, 0))
+    with wire.bare(small.cluster) as client, pytest.raises(Exception, match="40001"):
+        client.do_get(ticket).read_all()

@@ -10,6 +10,7 @@ from tests.fuzz import (
     parameters,
     sessions,
     statements,
+    untyped_texts,
     windows,
 )
 from tests.fuzz.expressions.run import servers
@@ -50,9 +51,22 @@ def test_declared_types_meet_as_in_postgres(tmp_path):
     assert sum(verdict == "same" for verdict, _ in found) > 570
 
 
+def test_untyped_parameters_take_the_type_of_text_that_postgres_gives_them(tmp_path):
+    found = list(untyped_texts.fuzz(tmp_path, range(1, 1001)))
+    assert not [shown for verdict, shown in found if verdict in ("differs", "refused")]
+    assert sum(verdict == "same" for verdict, _ in found) > 860
+
+
 def test_unasked_orders_agree_with_postgres(tmp_path):
     found = statements.fuzz(tmp_path, range(1408, 3008, 8))
     assert not [shown for verdict, shown in found if verdict != "same"]
+
+
+def test_chains_without_brackets_agree_with_postgres(tmp_path):
+    first = statements.FIRST_GROUPING_SEED + 1
+    found = list(statements.fuzz(tmp_path, range(first, first + 2000, 4)))
+    assert not [shown for verdict, shown in found if verdict not in ("same", "invalid")]
+    assert sum(verdict == "same" for verdict, _ in found) > 350
 
 
 def test_false_statistics_change_no_answer(tmp_path):

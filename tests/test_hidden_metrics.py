@@ -1,8 +1,8 @@
 """The metrics need no login, so they count no work of a query whose view hides rows."""
 
 import re
-import socket
 
+from harness.ports import free_address
 from harness.web import ask
 from tests.bugs.test_security import grant_view, started
 
@@ -10,11 +10,6 @@ from tests.bugs.test_security import grant_view, started
 VIEW = """SELECT count(*) > 0 AS some FROM hidden a JOIN hidden b USING (n)
     WHERE a.n % 1 = 0 AND b.n % 1 = 0 AND a.n % 2 < 2 AND b.n % 2 < 2"""
 COUNTS = re.compile(r"^pivotwell_(?:worker_)?(?:bytes|pivots|attempts)\S* .*", re.MULTILINE)
-
-
-def free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
 def test_only_a_query_that_may_see_all_rows_is_counted(tmp_path):

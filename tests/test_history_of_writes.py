@@ -8,7 +8,6 @@ import pytest
 
 from harness import flight
 from harness.cluster import Cluster, wait_until
-from tests.bugs import known_issue
 
 KEPT, UNDONE = ("finished", None), ("failed", "40000")
 INSERT = "INSERT INTO t VALUES (1)"
@@ -81,17 +80,14 @@ def test_nor_is_one_whose_client_has_left(cluster, db, tag):
     wait_until(lambda: history(cluster, tag) == [UNDONE] * 2, "the rollbacks in the history", 20)
 
 
-@known_issue(
-    "a write stays finished in the history if its coordinator is killed before the commit",
-    fails_with="the rollback in the history",
-)
-def test_nor_is_one_whose_coordinator_was_killed(own_cluster, tag):
+def test_n30_nor_is_one_whose_coordinator_was_killed(own_cluster, tag):
     db = own_cluster.connect(application_name=tag)
-    db.execute(f"BEGIN; CREATE TABLE t (a int); {INSERT}")
+    db.execute(f"BEGIN; CREATE TABLE t (a int); {INSERT}; COMMIT AND CHAIN; {INSERT}")
     own_cluster.coordinator.kill()
     own_cluster.restart(own_cluster.coordinator)
     wait_until(own_cluster.active_workers, "the workers")
-    wait_until(lambda: history(own_cluster, tag) == [UNDONE], "the rollback in the history", 15)
+    wait_until(lambda: UNDONE in history(own_cluster, tag), "the rollback in the history", 15)
+    assert history(own_cluster, tag) == [KEPT, UNDONE]
 
 
 def test_a_write_and_an_export_have_the_count_of_their_rows(cluster, db, tag, tmp_path):

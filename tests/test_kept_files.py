@@ -106,8 +106,11 @@ def test_a_failed_disk_is_shown_and_given_nothing_until_it_is_back(tmp_path):
         run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
         worker = holders(cluster)[0]
         folder = worker.dir / "tables"
+        # A worker that hears of a commit meanwhile would make the folder again.
+        worker.pause()
         shutil.rmtree(folder)
         folder.write_text("")
+        worker.resume()
         wait_until(lambda: disks.worker_states(cluster)[worker.name] == "disk failed", "the news")
         run(cluster, "INSERT INTO t VALUES (2)")
         wait_until(lambda: run(cluster, SHORT) == [], "the repair")

@@ -136,6 +136,12 @@ def test_postgres_over_tls_binds_the_login_to_the_certificate(cluster, keys, neg
     assert run(cluster, ADMIN, "SELECT 1", sslmode="require", channel_binding="disable") == [(1,)]
 
 
+def test_cli18_a_cancel_over_tls_is_no_error(cluster):
+    with connect(cluster, ADMIN, sslmode="require") as connection:
+        connection.cancel_safe()
+        assert fetch(connection, "SELECT 1") == [(1,)]
+
+
 @pytest.mark.parametrize("port", ["flight", "sql"])
 def test_flight_and_the_shell_over_tls(cluster, keys, port):
     with over_flight(cluster.addresses[port], ADMIN, keys) as connection:

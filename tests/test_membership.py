@@ -106,6 +106,8 @@ def test_a_worker_that_joins_gets_the_work_that_draining_ones_do_not(tpch):
     assert streamed < record(tpch).rows_streamed, "all the work was done before the worker joined"
     assert record(tpch).attempts_retried == 0
     wait_until(lambda: not any(worker.alive for worker in others), "the drained workers to exit")
+    # Its tables are dropped next, and one worker confirms a change only at an administrator's word.
+    tpch.client.execute("ALTER SYSTEM ACCEPT CATALOG")
 
 
 @pytest.mark.parametrize("end", ["deadline", signal.SIGTERM, signal.SIGINT])

@@ -122,6 +122,17 @@ def test_what_cannot_be_divided_spills(large, name):
     assert large.check(SPILLING[name], **settings).record.bytes_spilled > 0
 
 
+def test_n31_a_join_that_spills_and_then_fails_is_in_the_log(large):
+    """Only the giant key divides by zero."""
+    sql = """SELECT sum(length(a.text || b.text) / (a.id + b.skewed))
+        FROM facts a FULL JOIN facts b ON a.id = b.skewed"""
+    with large.cluster.connect() as db:
+        db.execute("SET pivotwell.adaptive = off; SET pivotwell.join_order = written")
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            db.execute(sql)
+        assert db.execute("SELECT kind FROM system.adaptations").fetchall() == [("spill",)]
+
+
 @pytest.mark.parametrize("name", FITTING)
 def test_more_data_than_memory(large, name):
     large.check(FITTING[name])
@@ -206,6 +217,21 @@ def test_a_value_that_explodes_fails_only_its_query(large, sql):
         bystander = thread.submit(other.run, FITTING["groups"])
         fails(large, sql, "53200")
         large.expect(FITTING["groups"]).check(bystander.result().rows)
+
+
+@pytest.mark.parametrize("rest", ["", "GROUP BY v % 2"])
+def test_n36_a_list_is_collected_from_very_many_small_batches(large, rest):
+    """The wide constant leaves a batch one row. Visiting all earlier ones for each took minutes."""
+    rows = "generate_series(1, 100000) g(v) WHERE v::text <> repeat('x', 1000000)"
+    sql = f"SELECT sum(n) FROM (SELECT cardinality(array_agg(v)) AS n FROM {rows} {rest}) t"
+    assert large.client.run(sql).rows == [(100_000,)]
+
+
+def test_n36_a_list_that_is_refused_until_its_batches_are_small_still_ends(tmp_path):
+    sql = "SELECT max(cardinality(a)) FROM (SELECT array_agg(id) OVER () AS a FROM facts) t"
+    data = datasets.from_script(TABLES / "memory.sql")
+    with small_workers(tmp_path, data, 192 * MIB, workers=1) as database:
+        fails(database, sql, "53200")
 
 
 def test_a_stored_value_larger_than_the_budget(large, tmp_path):

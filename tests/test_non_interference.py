@@ -4,13 +4,17 @@ The reader's statements are made of the words in the views' own text, and of the
 derives from those. Each must have the same rows, error and plan in both.
 """
 
+import contextlib
 import itertools
 import random
 import re
 
 import psycopg
 import pytest
+from psycopg.types.string import TextLoader
+from pyarrow import flight
 
+from harness import flight as flights
 from harness.cluster import Cluster
 
 #: Everybody in department 1 is the same in both worlds, but for the salary and the tags' tails.
@@ -244,13 +248,17 @@ def test_no_form_of_query_meets_a_hidden_row(cluster, view):
 FAILING_TABLES = """
     CREATE OR REPLACE TABLE people AS SELECT i id, 'n' || i AS name, i % 3 team,
         CASE i WHEN {bad} THEN 0 ELSE 1 END AS zero, CASE i WHEN {bad} THEN 'n/a' ELSE '1' END code,
-        CASE i WHEN {bad} THEN 1e300 ELSE 1 END::float8 AS huge
+        CASE i WHEN {bad} THEN 1e300 ELSE 1 END::float8 AS huge,
+        CASE i WHEN {bad} THEN 'infinity' ELSE '0001-01-01' END::date AS day,
+        CASE i WHEN {bad} THEN 'NaN' ELSE '1' END::numeric AS odd
     FROM generate_series(1, 200000) g(i);
     CREATE OR REPLACE TABLE shown AS SELECT 1 AS team;
     CREATE OR REPLACE TABLE twice AS SELECT 1 AS team FROM generate_series(1, 2)
 """
 #: Each is 1 for all rows but that one.
 FAILING = ["1 / zero", "code::int", "(huge * huge)::int", "CASE WHEN huge * huge > 0 THEN 1 END"]
+#: These too, but they fail only for a value that is no number or no day.
+NOT_FINITE = ["extract(year FROM day)::int", "odd::int", "ceil(odd)::int", "round(odd, 1)::int"]
 #: Each has `id`, `name` and `team` of all people, and computes the failing `f` on the way.
 INNER = [
     "SELECT * FROM people WHERE {f} = 1",
@@ -301,16 +309,21 @@ SEARCHES = [
 ]
 
 
-def failing_views() -> list[str]:
+def failing_views(failing: list[str]) -> list[str]:
     """Each inner query twice, and each other view once."""
     dice = random.Random(0)
     views = [hiding.replace("{r}", inner) for inner in INNER for hiding in dice.sample(HIDING, 2)]
-    return [view.format(f=f"({dice.choice(FAILING)})") for view in views + UNDECIDED]
+    return [view.format(f=f"({dice.choice(failing)})") for view in views + UNDECIDED]
 
 
 @pytest.mark.parametrize("part", range(4))
-def test_a_reader_cannot_choose_the_hidden_rows_on_which_a_view_fails(cluster, part):
-    views, worlds = failing_views()[part::4], []
+@pytest.mark.parametrize(
+    "failing, classes", [(FAILING, {"21", "22"}), (NOT_FINITE, {"0A", "21", "22"})]
+)
+def test_a_reader_cannot_choose_the_hidden_rows_on_which_a_view_fails(
+    cluster, part, failing, classes
+):
+    views, worlds = failing_views(failing)[part::4], []
     with (
         cluster.connect(user="root", password="root") as root,
         cluster.connect(user="ada", password="ada") as ada,
@@ -323,4 +336,110 @@ def test_a_reader_cannot_choose_the_hidden_rows_on_which_a_view_fails(cluster, p
                 root.execute(f"CREATE OR REPLACE VIEW v AS {view}; GRANT SELECT ON v TO ada")
                 worlds[-1] |= {(view, sql): seen(ada, sql) for sql in SEARCHES}
     assert [(*asked, it) for asked, it in worlds[0].items() if worlds[1][asked] != it] == []
-    assert {it[2:4] for it in worlds[0].values() if it[2:3].isdigit()} <= {"21", "22"}
+    assert {it[2:4] for it in worlds[0].values() if it[2:3].isdigit()} <= classes
+
+
+#: For each column, its value in the shown rows and in the first world's masked ones, and then its
+#: value in the second world's masked ones.
+MASKED = {
+    "b": ("false", "true"),
+    "i": ("2::bigint", "-9223372036854775807 - 1"),
+    "n": ("3", "2147483647"),
+    "f": ("0.5::float8", "'-Infinity'"),
+    "d": ("1.5::numeric(38, 1)", "-9e36::numeric(38, 1)"),
+    "p": ("'1.5'::numeric", "'NaN'"),
+    "t": ("'1'::text", "repeat('(\\', 9000)"),
+    "y": ("'a'::bytea", "'\\xff'"),
+    "u": ("md5('a')::uuid", "md5('b')::uuid"),
+    "a": ("date '2020-01-01'", "'infinity'"),
+    "s": ("timestamp '2020-01-01'", "'4714-11-24 BC'"),
+    "v": ("interval '1 day'", "'-178000000 years 3000000 hours'"),
+    "j": ("'[1]'::jsonb", """'{"k": 2}'"""),
+    "l": ("ARRAY[1, 2]", "ARRAY[7, NULL, 7, 9]"),
+    "w": ("ARRAY['1']", "ARRAY['k', 'n/a']"),
+    "r": ("named_struct('k', named_struct('k', '1'))", "named_struct('k', named_struct('k', 'x'))"),
+    "m": ("map(['k'], [1])", "map(['k', 'z'], [8, 9])"),
+}
+#: These wait, or answer differently each time. The last yields a hash table's order.
+VARYING = "sleep|rand|distinct_items"
+#: In each, `f` is a function and `x` a masked column.
+CALLS = ["{f}({x})", "{f}({x}, {x})"]
+MIXED_CALLS = [
+    "{f}(n, l)", "{f}(l, n)", "{f}('a', n)", "{f}(t, 400)", "{f}('a', t)", "{f}('day', s)",
+    "{f}(d, 1)", "{f}(j, 'k')", "{f}(w, 'k')", "{f}(r, 'k')", "{f}(m, 'k')", "{f}(s, 'YYYY')",
+    "{f}(t, t, t)", "{f}(l, 1, 2)", "{f}(s, s, v)", "{f}(w, e -> e::int > 0)",
+]  # fmt: skip
+OTHER_USES = [
+    *(f"SELECT {{x}}::{to} FROM masked" for to in ["text", "int", "int[]", "numeric", "date"]),
+    *(f"SELECT {{x}} {op} {{x}} FROM masked" for op in [*"+-*/%=<~", "||", "@>", "OR", "LIKE"]),
+    *(f"SELECT {it} FROM masked" for it in ["-{x}", "{x}[1]", "{x}['k']", "({x}).k.k", "({x}).*"]),
+    "SELECT {x}, count(*) FROM masked GROUP BY 1",
+    "SELECT id, rank() OVER (ORDER BY {x}), count(*) OVER (PARTITION BY {x}) FROM masked",
+    "SELECT p.id, q.id FROM masked p JOIN masked q ON p.{x} IS NOT DISTINCT FROM q.{x}",
+    "SELECT id FROM masked WHERE {x}['k'] IS NOT NULL",
+]
+
+
+def masked_worlds(cluster: Cluster):
+    """Yields once for each world. The view masks the ids 2 and 3, and cuts the id 4 off."""
+    masks = ", ".join(f"CASE WHEN id IN (1, 4) THEN {x} END AS {x}" for x in MASKED)
+    with cluster.connect(user="root", password="root") as root:
+        for odd_ids in ("0", "2, 4"):
+            values = ", ".join(
+                f"CASE WHEN id IN ({odd_ids}) THEN {odd} ELSE {usual} END AS {x}"
+                for x, (usual, odd) in MASKED.items()
+            )
+            root.execute(f"""
+                CREATE OR REPLACE TABLE secrets AS
+                    SELECT id, {values} FROM generate_series(1, 4) g(id);
+                CREATE OR REPLACE VIEW masked AS
+                    SELECT id, {masks} FROM secrets ORDER BY id LIMIT 3;
+                CREATE OR REPLACE TABLE kinds AS SELECT * FROM secrets LIMIT 0;
+                GRANT SELECT ON masked, kinds TO ada""")
+            yield
+
+
+@pytest.mark.parametrize("part", range(8))
+def test_no_function_reads_a_masked_value(cluster, part):
+    with cluster.connect(user="ada", password="ada") as ada:
+        for own in "date", "timestamp", "timestamptz":  # Python has no years before 1.
+            ada.adapters.register_loader(own, TextLoader)
+        listed = f"SELECT DISTINCT proname FROM pg_proc WHERE proname !~ '{VARYING}' ORDER BY 1"
+        functions = [name for (name,) in ada.execute(listed)][part::8]
+        forms = [call.replace("{x}", x) for call in CALLS for x in MASKED] + MIXED_CALLS
+        asked = [f"SELECT {form.format(f=f)} FROM masked" for f in functions for form in forms]
+        asked += [use.format(x=x) for use in OTHER_USES[part::8] for x in MASKED]
+        worlds = []
+        for _ in masked_worlds(cluster):
+            # Most calls have wrong types, which a table tells sooner than the view.
+            tried = {sql: seen(ada, sql.replace("masked", "kinds")) for sql in asked}
+            asked = [sql for sql in asked if not tried[sql].startswith("['42")]
+            worlds.append({sql: seen(ada, sql) for sql in asked})
+    assert [
+        (sql, it, worlds[0][sql]) for sql, it in worlds[1].items() if it != worlds[0][sql]
+    ] == []
+    assert len(asked) > len(functions)
+
+
+def buffers_over_flight(cluster: Cluster, sql: str) -> list[bytes]:
+    with contextlib.closing(flights.bare(cluster)) as client:
+        options = flight.FlightCallOptions(headers=[client.authenticate_basic_token("ada", "ada")])
+        info = client.get_flight_info(flights.query(sql), options)
+        table = client.do_get(info.endpoints[0].ticket, options).read_all()
+    chunks = [chunk for column in table.columns for chunk in column.chunks]
+    return [it.to_pybytes() for chunk in chunks for it in chunk.buffers() if it]
+
+
+def test_sec1_flight_sends_the_same_bytes_whatever_is_masked(cluster):
+    items = ["{x}", "ARRAY[{x}]", "named_struct('f', {x})"]
+    asked = [
+        f"SELECT {item.format(x=x)} FROM masked"
+        for item in items
+        for x in MASKED
+        if (item, x) not in [("ARRAY[{x}]", "l"), ("ARRAY[{x}]", "w")]
+    ]
+    asked += ["SELECT nullif(f, f), f + 0, n::bigint, t || '', r.k FROM masked"]
+    first, second = (
+        {sql: buffers_over_flight(cluster, sql) for sql in asked} for _ in masked_worlds(cluster)
+    )
+    assert [sql for sql in asked if first[sql] != second[sql]] == []

@@ -50,8 +50,8 @@ def test_the_view_fails_whichever_rows_its_reader_asks_for(root, ada, view):
         *(form.format(total) for form in (GROUPS, WINDOWS) for total in ("sum(pay)", "sum(team)")),
         ROWS.format("substr(name, 1, 2)"),
         ROWS.format("split_part(name, '1', 2)"),
-        ROWS.format("date_trunc('month', hired)"),
-        ROWS.format("extract(year FROM hired)"),
+        ROWS.format("(hired >= '2020-01-01')"),
+        ROWS.format("(CASE WHEN id > 3 THEN name || '.' END)"),
     ],
 )
 def test_a_lookup_in_a_view_that_cannot_fail_still_skips_rows(root, ada, view):

@@ -115,10 +115,15 @@ def test_a_limit_ends_an_endless_recursion_that_is_joined(ours, seed):
     assert outcome(ours, f"SET statement_timeout = '60s'; {sql}") == [(1,), (2,), (5,), (7,)]
 
 
+def test_n7_a_long_series_reaches_the_client_in_order(agree):
+    agree("SELECT * FROM generate_series(1, 1200000)")
+
+
 @known_issue(
-    "the slices of a long series reach the client in any order",
+    "past a subquery, a series of over a million rows comes in any order",
     strict=False,
     fails_with="AssertionError",
 )
-def test_a_long_series_reaches_the_client_in_order(agree):
-    agree("SELECT * FROM generate_series(1, 1200000)")
+def test_a_long_series_keeps_its_order_past_a_subquery(agree):
+    agree("""SELECT g FROM generate_series(1, 1200000) g
+        WHERE EXISTS (SELECT FROM u WHERE id = g % 100000) OR g = 0""")

@@ -412,6 +412,7 @@ def test_a_retired_worker_holds_nothing_and_a_new_one_takes_its_share(loaded):
     assert error_of(loaded, f"ALTER WORKER '{third}' RETIRE").sqlstate == "53000"
     run(loaded, f"ALTER WORKER '{second}' RESUME")
 
+    run(loaded, f"ALTER WORKER '{worker.name}' RESUME")
     revive(loaded, worker, empty_disk=True)
     shares = "SELECT min(stored_bytes) > 0.7 * avg(stored_bytes) FROM system.workers"
     while run(loaded, shares) != [(True,)]:

@@ -229,7 +229,7 @@ def test_a_coordinator_that_sleeps_for_30_s_wakes_to_no_effect(tmp_path, catalog
         sleeper = cluster.coordinator
         reader = stack.enter_context(cluster.connect(sleeper, application_name="reader"))
         reading = reader.cursor().stream(JOIN)
-        next(reading)
+        first = next(reading)
         writer = stack.enter_context(cluster.connect(sleeper, application_name="writer"))
         stack.callback(sleeper.resume)
 
@@ -251,13 +251,15 @@ def test_a_coordinator_that_sleeps_for_30_s_wakes_to_no_effect(tmp_path, catalog
         assert [record.state for record, _ in before] == ["finished", "failed", "failed"]
 
         sleeper.resume()
-        with pytest.raises(psycopg.errors.ObjectInUse):
-            list(reading)
+        rows = sorted([first, *reading])
         assert writer.pgconn.get_result().status == psycopg.pq.ExecStatus.FATAL_ERROR
         assert writer.pgconn.get_result() is None
         reader.execute("SET application_name = afterwards")
         assert reader.execute("SELECT count(*) FROM nation").fetchone() == (25,)
-        assert [(record_of(client, tag), log_of(client, tag)) for tag in tags] == before
+        assert rows == sorted(reader.execute(JOIN))
+        taken, (read, _), write = [(record_of(client, tag), log_of(client, tag)) for tag in tags]
+        assert [taken, write] == before[::2]
+        assert (read.state, read.error, read.rows_streamed) == ("finished", None, len(rows))
         assert not client.records("SELECT 1 FROM system.tables WHERE name = 'pairs'")
 
 

@@ -1,11 +1,11 @@
 import { useMutation } from "@tanstack/react-query";
 import { Link, Route, Switch, useLocation } from "wouter";
-import { announceLogout } from "./api/account";
-import { post, problemOf, Refusal } from "./api/client";
+import { announceLogout, needsLogin } from "./api/account";
+import { post, problemOf } from "./api/client";
 import { useOverview } from "./api/hooks";
 import type { Overview } from "./api/types";
 import { EditorPage } from "./editor/EditorPage";
-import { exact, plural } from "./format";
+import { exact, moment, plural } from "./format";
 import { Login } from "./Login";
 import { Empty, ProblemNote } from "./parts/Notes";
 import { QueriesPage } from "./queries/QueriesPage";
@@ -16,12 +16,18 @@ import { WorkersPage } from "./workers/WorkersPage";
 const PAGES = { Queries: "/", Editor: "/editor", Workers: "/workers", Tables: "/tables" };
 
 export function App() {
-  const { data: overview, error } = useOverview();
-  if (error instanceof Refusal && error.status === 401) return <Login />;
+  const { data: overview, error, dataUpdatedAt } = useOverview();
+  if (needsLogin(error)) return <Login />;
   if (!overview) return <main>{error && <ProblemNote problem={problemOf(error)} />}</main>;
   return (
     <>
       <TopBar overview={overview} reachable={!error} />
+      {error && (
+        <Notice
+          message={`What is shown may be old: the last answer came at ${moment(dataUpdatedAt)}.`}
+          cause={error}
+        />
+      )}
       <Switch>
         <Route path="/" component={QueriesPage} />
         <Route path="/queries/:id">{({ id }) => <QueryPage key={id} id={Number(id)} />}</Route>
@@ -36,6 +42,15 @@ export function App() {
   );
 }
 
+/** A problem of the whole console, above whichever page is shown. */
+function Notice({ message, cause }: { message: string; cause: Error }) {
+  return (
+    <div className="notice">
+      <ProblemNote problem={{ message, detail: problemOf(cause).message }} />
+    </div>
+  );
+}
+
 function TopBar({ overview, reachable }: { overview: Overview; reachable: boolean }) {
   const [location] = useLocation();
   const here = location.startsWith("/queries") ? "/" : location;
@@ -43,33 +58,42 @@ function TopBar({ overview, reachable }: { overview: Overview; reachable: boolea
     mutationFn: () => post("logout"),
     onSuccess: announceLogout,
   });
-  const { workers_active: active, workers_silent: silent } = overview;
-  const health = !reachable || active === 0 ? "bad" : silent > 0 ? "warn" : "good";
+  const { workers_active: active, workers_silent: silent, workers_lost: lost } = overview;
+  const health = !reachable || active === 0 ? "bad" : silent + lost.length > 0 ? "warn" : "good";
   return (
-    <header className="top">
-      <Link href="/" className="brand" title={`Version ${overview.version}`}>
-        <img src="/icon.svg" alt="" />
-        Pivotwell
-      </Link>
-      <nav>
-        {Object.entries(PAGES).map(([name, path]) => (
-          <Link key={path} href={path} aria-current={path === here ? "page" : undefined}>
-            {name}
-          </Link>
-        ))}
-      </nav>
-      <Link href="/workers" className={`health ${health}`}>
-        {reachable ? plural(active, "worker") : "The coordinator cannot be reached"}
-        {reachable && silent > 0 && `, ${exact(silent)} silent`}
-      </Link>
-      {!overview.open && (
-        <>
-          <span className="muted">{overview.user}</span>
-          <button type="button" onClick={() => logOut.mutate()}>
-            Log out
-          </button>
-        </>
+    <>
+      <header className="top">
+        <Link href="/" className="brand" title={`Version ${overview.version}`}>
+          <img src="/icon.svg" alt="" />
+          Pivotwell
+        </Link>
+        <nav>
+          {Object.entries(PAGES).map(([name, path]) => (
+            <Link key={path} href={path} aria-current={path === here ? "page" : undefined}>
+              {name}
+            </Link>
+          ))}
+        </nav>
+        <Link href="/workers" className={`health ${health}`}>
+          {reachable ? plural(active, "worker") : "The coordinator cannot be reached"}
+          {reachable && silent > 0 && `, ${exact(silent)} silent`}
+          {reachable && lost.length > 0 && `, ${exact(lost.length)} lost`}
+        </Link>
+        {!overview.open && (
+          <>
+            <span className="muted">{overview.user}</span>
+            <button type="button" onClick={() => logOut.mutate()}>
+              {logOut.isPending ? "Logging out…" : "Log out"}
+            </button>
+          </>
+        )}
+      </header>
+      {logOut.error && (
+        <Notice
+          message="The logout failed, so you may still be logged in. Try again."
+          cause={logOut.error}
+        />
       )}
-    </header>
+    </>
   );
 }

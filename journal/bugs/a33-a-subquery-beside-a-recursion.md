@@ -16,6 +16,6 @@ But the new sort had made three kinds of query fail or hang:
 
 - `SELECT 10 / (9 - n), (SELECT …) FROM generate_series(1, 20) n LIMIT 3` divided by zero. The limit now goes below a select list that has a subquery. That also ends an endless recursion beside a correlated subquery, which never ended before.
 - `SELECT g, generate_series(1, g) FROM generate_series(1, 30000) g LIMIT 4` made 450 million rows. A series of up to 100,000 is one slice, and is no longer sorted unless it is joined.
-- A condition meets every row of a series of 100,000 to a million, under any `LIMIT`. **This is left:** without the sort, the rows came from any slice.
+- A condition meets every row of a series of 100,000 to a million, under any `LIMIT`. **This is left:** without the sort, the rows came from any slice. Since [n7](n7-the-order-of-a-long-series.md) each slice ends at the limit, but a later one can still fail first.
 
 `tests/test_early_limits.py` has all three. An endless recursion on workers under a window still does not end, as before, nor did one that was left-joined to a table of 200,000 rows within four seconds.

@@ -16,9 +16,9 @@ another coordinator is not counted against itself.
 
 **Cost.** The news has one more field. A login that is refused for sessions elsewhere waits up to about a second for it. News is up
 to 0.4 s old, so requests at two coordinators within that time can together pass a limit, and a cursor that was just closed
-at one still counts at another. `max_spool` guards one coordinator's disk, and is still counted there.
+at one still counts at another.
 
 **Second try.** A user at their limit changed coordinator 40 times and was never refused, and a third session was refused at both. Beside a
 paused coordinator that held their other session and their one running query, a login took 3.5 s and a query ran.
 
-**Still open:** [c50](c50-max-spool-for-each-coordinator.md).
+**The same for `max_spool`:** [c50](c50-max-spool-for-each-coordinator.md).

@@ -7,6 +7,7 @@ end, of timestamps, or beside another item of a select list.
 
 **Cause.** It is made as one list, which must fit a row.
 
-**Tried.** The fix of c46 reads a series of written integers as a table. Nothing was tried for the others.
+**Tried.** The fix of c46 reads a series of written integers as a table. Two levels of `unnest`, one of starts and one of parts, were
+considered and not built: a batch of starts would itself be too large, and the coordinator cannot start again with smaller batches. The operator has to take a series by its bounds.
 
 **Test.** `test_c47_…` in `tests/bugs/test_remainders.py`, which is expected to fail.

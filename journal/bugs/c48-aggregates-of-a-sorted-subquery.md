@@ -1,14 +1,17 @@
-# c48: `mode` and `array_agg` over a large sorted subquery can fail with 53200 (open)
+# c48: `mode` and `array_agg` over a large sorted subquery could fail with 53200
 
-**How it shows.** Over 100,000 integers that a subquery sorts by keys of 1.3 kB, both fail on 192 MiB. `mode` also fails over 3 million integers that
-are sorted by themselves, and over wide values that it takes well without the `ORDER BY`.
+**How it showed.** Over 100,000 integers that a subquery sorts by keys of 1.3 kB, both failed on 192 MiB.
 
 **Found by** a tester of the budgets, in the second tries at [q124](q124-a-with-query-that-is-computed-once-lost-its-order.md) and
-[q127](q127-a-condition-lost-the-order-of-a-subquery.md) (`array_agg`). Who first saw that of `mode` is not recorded.
+[q127](q127-a-condition-lost-the-order-of-a-subquery.md).
 
-**Cause.** Not looked for. It seems that the aggregate collects the keys with its values to keep their order, though `mode` needs none. Before q127,
-`array_agg` of a volatile value answered, but in no order.
+**Cause.** The aggregate collected the keys beside its values, to sort the list afterwards. So a result of 400 kB needed a row of 130 MB.
 
-**Tried.** Nothing. The fix of q127 was kept, since a wrong order is worse than an explicit error.
+**Fix.** `mode` has dropped its order since a23. For one list of all rows, a window now ranks the rows by their keys, on disk if need be, and the list holds the ranks.
+Ties have one rank, so they are broken as before.
 
-**Test.** `test_c48_…` in `tests/bugs/test_remainders.py`, which is expected to fail.
+**Cost.** A window's sort, for `array_agg` and `string_agg` in the order of a text without `GROUP BY`.
+
+**Left.** With groups or a `FILTER`, beside a call that may see the order of the rows, or beside a key that can fail or is no text, integer or time, the keys must still fit the row. That is the limit of a23.
+
+**Test.** `test_c48_…` in `tests/bugs/test_remainders.py`.

@@ -1,11 +1,14 @@
-# c50: each coordinator counts a user's `max_spool` by itself (open)
+# c50: each coordinator counted a user's `max_spool` by itself
 
-**How it shows.** A user whose open queries fill `max_spool` is refused another at that coordinator, and gets it at a second.
+**How it showed.** A user whose open queries filled `max_spool` was refused another at that coordinator, and got it at a second.
 
 **Found by** the fixer of [c28](c28-limits-for-each-coordinator.md), as what that fix leaves.
 
-**Cause.** The coordinators' news has a user's other counts, and not this one.
+**Cause.** The coordinators' news had a user's other counts, and not this one.
 
-**Tried.** Nothing. It was left since the limit guards one coordinator's disk, which it does.
+**Fix.** The news has each query's results and constants. Every coordinator ranks all of a user's unread results alike, and ends those of the chosen that are its own.
+With sums alone, each would have ended one of its own for the same excess.
 
-**Test.** `test_c50_…` in `tests/bugs/test_remainders.py`, which is expected to fail.
+**Cost.** A few bytes of news for each query.
+
+**Test.** `test_c50_…` in `tests/bugs/test_remainders.py`.

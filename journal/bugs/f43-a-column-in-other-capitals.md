@@ -17,3 +17,7 @@ says that they are two columns.
 comparison of the names.
 
 **Second try.** A file in other capitals that came later was refused by `sum`, `count`, `max`, a filter, `IS NULL` and a top-N, with inferred and with declared columns. Folders in other capitals read as before. A file with `x` beside one with both `x` and `X` is refused too, until both are declared. `toll` and `toll ` with a space are still two columns.
+
+**The remainder.** `sum(toll)` was 5 for 12 beside `toll `. Names now also count as one if they differ in blanks or a byte order mark at their ends, or in a
+blank for an underscore. Ignoring all punctuation was rejected, since `id` and `_id` are often two columns. A column that got a wholly new name cannot be told
+from one that was dropped beside one that was added. `test_f43_blanks_in_a_name_hide_no_values` shows it.

@@ -18,3 +18,6 @@ columns, which the view would have followed anyway. `test_k42_a_view_does_not_co
 
 **Second try**, in both orders at two coordinators. What the view reads was replaced by a view or a table with other columns or
 types, and a view that came last got 40001. Two views that are replaced at once can still come to read each other, and then give 42P17.
+
+**The circle.** Each of the two checked for a circle only among the views that it saw. A new view's premise now also asks, inside the commit,
+that nothing which it reads leads back to it. The later transaction gets 40001. `test_k42_views_that_are_replaced_at_once_…` shows it, through a third view.

@@ -10,4 +10,6 @@
 
 **Tests.** `test_k80_…` in `tests/bugs/test_flight_reconnections.py`.
 
-**Second try.** A session option given at ADBC's connection held. A header of 1,100 bytes, which counts twice, now costs one 55000 at a reconnection, where it cost none. That is left, as it is loud and no real setting is so long.
+**Second try.** A session option given at ADBC's connection held. A header of 1,100 bytes, which counts twice, now costs one 55000 at a reconnection, where it cost none.
+
+**The long header.** A header whose value the pass has already, as a first value or a setting, now names that value's place. So it counts once. Earlier passes are read as before.

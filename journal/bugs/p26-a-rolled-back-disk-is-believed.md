@@ -1,4 +1,4 @@
-# p26, L12: a coordinator whose whole disk is rolled back gives old answers (narrowed three times; the rest cannot be fixed)
+# p26, L12: a coordinator whose whole disk is rolled back gives old answers
 
 **How it showed.** The catalog and the file `stamp` were put back to before a view was replaced. The old view answered
 until a worker joined that knew better, and for good if all workers had been emptied. So it would at a coordinator that
@@ -44,3 +44,7 @@ a cluster without stored tables, and is among the limits in `docs/catalog.md`.
 **Second try.** Three disks were emptied in turn, as was a lone worker's, and then the catalog was lost: `RECOVER` gave everything back. Two refusals remain, and neither answers wrongly.
 A cluster without stored tables needs `ACCEPT CATALOG` if its workers are emptied while its coordinator's machine restarts, as at `40717ff6`. And workers that are
 drained one by one leave the last as the only replica. If its disk and the catalog are then lost, `RECOVER` fails with 55000, where `40717ff6` succeeded.
+
+**Fifth try.** What was left cannot be noticed, but it can be refused. Emptied replicas now prove no catalog that has a commit, whatever the coordinator's record says.
+The cost is that a cluster whose workers and coordinator all restart on scratch disks needs `ACCEPT CATALOG`. A coordinator that runs meanwhile still fills them again.
+`test_p26_nor_does_one_that_is_rolled_back_in_place` passes, and the two tests that demanded such a start now demand the refusal.

@@ -1,14 +1,19 @@
-# p27, L7: a coordinator's pause of 10 s fails its PostgreSQL clients' queries (open)
+# p27, L7: a coordinator's pause of 10 s failed its PostgreSQL clients' queries
 
-**How it showed.** One of two coordinators is paused under an open cursor. After 10 s the other marks the query `failed`.
-When the first wakes, the next `FETCH` gets 55006.
+**Found by** the promise check.
 
-**Cause.** Nothing tells a paused coordinator from a dead one, and the other must end a dead one's queries. Only a query of
-a Flight SQL client has a journal from which it could go on.
+**How it showed.** One of two coordinators was paused under an open cursor. After 10 s the other marked the query `failed`.
+When the first woke, the next `FETCH` got 55006.
 
-**Tests.** `test_p27_…` in `tests/bugs/test_admitted.py`, expected to fail.
+**Cause.** Nothing tells a paused coordinator from a dead one, and the other must end a dead one's queries. The row's end then fenced the owner, though nobody else could own the query.
 
-**Tried.** Nothing. The fence must stay: `test_a_coordinator_that_sleeps_for_30_s_wakes_to_no_effect` asks for this very error.
-The other coordinator has by then told everyone that the query failed, and has let its files go. To wake and go on would make both false,
-and to wait longer before that would only move the limit, and keep a dead coordinator's queries on the workers for as long.
-No row is wrong, and no confirmed write is lost.
+**Fix.** The owner of a read that cannot be taken over opens its row again when it finds it so ended, and goes on. If its files have been replaced and deleted meanwhile, it fails with 40001.
+
+**Rejected.** To wait longer only moves the limit. To ask the silent one's kernel whether the process lives does nothing for a machine that is frozen whole.
+
+**What stays.** A write is still given up, since its files may have been deleted and its folder cleared.
+
+**Cost.** During the pause the history says `failed` of a query that may yet finish.
+
+**Tests.** `test_p27_…` in `tests/bugs/test_admitted.py`, and `p27_…` in `crates/catalog/src/history/tests.rs`. `test_a_coordinator_that_sleeps_for_30_s_wakes_to_no_effect` asked for
+the error, and now asks for the whole answer.

@@ -15,3 +15,6 @@ as its coordinator is silent.
 
 **Second try.** A coordinator that was paused in the sync of its file left `failed` in the history, and told its client that all
 was well. That is the second part of the fix.
+
+**The remainder.** While the coordinator was silent, and for good if it died, that row said 57P01, which means that nothing was published.
+The write before publishing now marks the row. Whoever gives a marked export up records 08007, and says that it may have been published. That costs no further commit.

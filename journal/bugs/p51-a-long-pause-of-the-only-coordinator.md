@@ -1,4 +1,4 @@
-# p51: a long pause of the only coordinator fails a streaming query whose rows can vary (open)
+# p51: a long pause of the only coordinator fails a streaming query whose rows can vary
 
 **How it shows.** The only coordinator pauses for 70 s, and nothing else fails. A query with a window with ties, which has printed 85,654 rows,
 ends in 40001. The error is explicit, and the rows before it are right. It is a way into [p18](p18-random-rows-lost-twice.md) with one fault,
@@ -10,6 +10,10 @@ where the documents say two. It breaks the promises C1 and B16.
 `crates/transport/src/socket.rs`), and it joins anew under a new id. So all outputs count as lost at once, both copies of the unrepeatable ones too.
 The workers left after pauses of 70 and 77 s, and not after those of 53 and 57 s. A repeatable query computes its rows again and goes on.
 
-**Tried.** No fix was tried.
+**Fix.** A worker keeps its stream to a silent coordinator until another coordinator needs it, or the silent one answers on a new connection and not on the old.
 
-**Test.** `test_p51_…` in `tests/bugs/test_remainders.py`, which is long and expected to fail. It was run once, at `fdbcb376`, and showed the bug.
+**Rejected.** TCP's own timeouts in place of the pings: a paused process's window fills, which Linux then treats like a dead peer, and a frozen machine acknowledges nothing.
+
+**Cost.** After a cut of over 70 s from its only coordinator, a worker may join 5 s later. While no coordinator answers, it keeps its outputs on disk.
+
+**Tests.** `test_p51_…` in `tests/bugs/test_remainders.py`, which is long, and `p51_…` in `crates/transport/src/control/silence.rs`.

@@ -25,3 +25,5 @@ state different modifiers, the shared column is now one of its own.
 **Another try,** by a tester. About 650 statements over `USING` of times and numbers of unlike precisions, with grouping and `CREATE TABLE AS`, held but for grouping sets: the shared column of a `timestamp` and a `timestamp(0)` is now another key than the left column, and is the same in PostgreSQL. That is q139.
 
 **Since [one declared type](../declared-types.md),** a copy through a recursive query keeps its scale too, and the mark on the equality of `USING` is gone.
+
+**Since then,** a copy through `ARRAY(SELECT …)` keeps its scale too (`tests/bugs/test_kept_values.py`).

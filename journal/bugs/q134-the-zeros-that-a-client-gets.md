@@ -26,3 +26,5 @@ has a subquery or is unnested. Nothing was timed.
 
 **Second try,** by a tester. About 100 select lists, alone and under `DISTINCT`, `GROUP BY` and limits. No number was wrong. Zeros differed only in grouping keys, in a window, and in a limited subquery that is sorted again.
 Nested choices are slower to plan: `greatest` of a `numeric`, nested 10, 20 and 40 deep, took 0.05, 0.26 and 1.6 s, and before 0.01, 0.04 and 0.17 s (one run each, on a busy machine). Nested `CASE` costs what it did.
+
+**Since then,** the grouping keys of the outermost select list keep their zeros too. Such a key of several scales is grouped as a plain `numeric`, which is slower.

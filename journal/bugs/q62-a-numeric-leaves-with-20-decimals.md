@@ -41,3 +41,8 @@ Whatever it cannot trace is refused, so its mistakes are errors and not lost dig
 
 **Second try.** About 100 queries went over Flight SQL and into a folder: set operations, grouping sets, renamed columns, `unnest`, lateral joins, materialized and recursive `WITH`, cursors, `EXECUTE` and parameters. None rounded a stored `numeric` against the rule, and the fuzzer of exports found nothing.
 The rule has sharp edges, which are left. `v + id * 2` is a sum with a product, and is rounded. So is a float that is cast to `numeric`. `coalesce(price / 7 * 1.01, price)`, and a struct of a text and such a share, are refused though no stored digit is at stake.
+
+## A whole factor computes nothing
+
+A review of the known issues found that `v * sign` exported 20 of 25 stored decimals. A short value now carries the most decimals that it can have. A product with a whole
+number has the other factor's origin, and one of two short values stays short while its decimals fit. So `v * 1`, `v + id * 2` and `v + 1.5 * 0.5` are refused, and `v * price` is still rounded.

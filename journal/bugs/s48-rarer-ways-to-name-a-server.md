@@ -17,3 +17,5 @@ and `u:secret@db:5432`. The server gets nothing.
 
 **Second try.** Seven more forms, among them JDBC's and one with a leading space, were given to `backup` and `restore`. Six made no file and showed no password.
 `ada/secret@host` has neither mark, and is taken for the path that it also is. A `--dir` with `=` in its name still works.
+
+**Mended later.** No file or folder is created whose name has `@` either. `test_s48_…` in `tests/bugs/test_catalog.py` shows that.

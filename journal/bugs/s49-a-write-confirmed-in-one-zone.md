@@ -22,3 +22,6 @@ by its zone there, or else not at all. Seven workers in two zones lost the large
 
 What is left is the first start after an upgrade, since earlier versions recorded no zone. A replica that has never joined the new version counts as in a zone of
 its own, until it joins, is replaced or is retired. Once it is replaced, its zone is not waited for.
+
+**That remainder stays open.** Nothing that an earlier version stored says which zone an absent worker is in. To assume the zone of the others would confirm
+writes in one zone of two. Where its files' copies lie is no proof either, since repair puts both in one zone while the other is away.

@@ -36,10 +36,6 @@ ROWS = 300_000
 WIDE = f"SELECT n, repeat('x', 500) FROM generate_series(1, {ROWS}) g(n)"
 
 
-@known_issue(
-    "a PostgreSQL client's query fails if one of several coordinators pauses for 10 s",
-    fails_with="55006: this coordinator no longer owns",
-)
 def test_p27_a_query_outlives_a_pause_of_its_coordinator(tmp_path):
     failed = "SELECT 1 FROM system.queries WHERE state = 'failed'"
     with small_cluster(tmp_path, coordinators=2) as cluster:
@@ -51,6 +47,7 @@ def test_p27_a_query_outlives_a_pause_of_its_coordinator(tmp_path):
                 wait_until(lambda: run(cluster, failed), "it to be given up", 30)
             sleeper.resume()
             assert connection.execute("MOVE ALL IN c").statusmessage == f"MOVE {ROWS - 1}"
+        assert run(cluster, failed) == []
 
 
 def test_c27_the_median_of_one_large_group_spills(tmp_path):

@@ -7,6 +7,7 @@ import pytest
 from harness import maven
 from harness.cluster import Cluster
 from harness.proxy import Proxy
+from tests.bugs import known_issue
 
 #: The later one names itself in its user agent, and the earlier one does not.
 each_jdbc = pytest.mark.parametrize("version", ["18.3.0", "19.0.0"])
@@ -268,3 +269,36 @@ def test_k79_a_java_client_that_sends_transactions_has_them_whole(java, db, logi
         ARROW_IMPORTS,
     )
     assert keys(db) == [1, 2], lines
+
+
+@each_jdbc
+@known_issue(
+    "k77: the JDBC driver binds an instant as its JVM's clock", fails_with="AssertionError"
+)
+def test_k77_a_bound_instant_is_found_from_a_jvm_in_another_zone(jdbc):
+    body = """
+        var bound = c.prepareStatement("SELECT timestamptz '2024-03-01 10:00Z' = ?");
+        bound.setTimestamp(1, Timestamp.from(java.time.Instant.parse("2024-03-01T10:00:00Z")));
+        for (var rows = bound.executeQuery(); rows.next(); ) System.out.println(rows.getBoolean(1));
+    """
+    assert jdbc(body, OPT_IN, "Europe/Berlin") == ["true"]
+
+
+def test_cli5_calls_that_share_a_java_client_keep_to_their_own_transactions(java, db):
+    lines = java(
+        maven.class_path(ADBC),
+        """
+        var at = Location.forGrpcInsecure(host, port);
+        var flight = FlightClient.builder(new RootAllocator(), at).build();
+        var c = new FlightSqlClient(flight);
+        CallOption[] o = {flight.authenticateBasicToken("ada", "x").get()};
+        var first = c.beginTransaction(o);
+        attempt(() -> c.beginTransaction(o));
+        c.executeUpdate("INSERT INTO t VALUES (2)", first, o);
+        c.executeUpdate("INSERT INTO t VALUES (3)", o);
+        c.rollback(first, o);
+        attempt(() -> c.commit(first, o));""",
+        ARROW_IMPORTS,
+    )
+    assert keys(db) == [1, 3]
+    assert "25001" in lines[0] and "25P02" in lines[1], lines

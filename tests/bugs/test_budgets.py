@@ -333,3 +333,16 @@ def test_c46_a_long_series_in_a_select_list(small, referee, sql):
 
 def test_q131_a_series_of_bigints_may_be_named_in_capitals(small):
     assert outcome(small, "SELECT * FROM GENERATE_SERIES(1::bigint, 2)") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize(
+    ("count", "call", "first", "step"),
+    [
+        (24, "count(DISTINCT md5(x::text)) FILTER (WHERE x > {})", 20_000, -1),
+        (99, "median(x::float8 + {})", 10_000.5, 1),
+    ],
+)
+def test_run6_the_states_of_one_batch_need_not_fit_in_a_row(small, count, call, first, step):
+    calls = ", ".join(map(call.format, range(count)))
+    rows = outcome(small, f"SELECT {calls} FROM generate_series(1, 120000) x WHERE x <= 20000")
+    assert rows == [tuple(first + step * nth for nth in range(count))]

@@ -10,6 +10,8 @@ import subprocess
 from pathlib import Path
 
 import psycopg
+import pyarrow
+import pyarrow.parquet
 import pytest
 
 from harness import disks, flight, paths
@@ -462,3 +464,109 @@ def test_p49_a_write_waits_for_a_worker_that_is_slower_to_restart_than_its_coord
         concurrent.futures.wait([writing], 5)
         cluster.restart(late)
         assert writing.result() == []
+
+
+def nested(depth: int) -> pyarrow.Table:
+    value = 1
+    for _ in range(depth):
+        value = {"reply": value}
+    return pyarrow.table({"id": [2], "thread": [value]})
+
+
+@pytest.mark.parametrize("depth", [33, 70])
+def test_sto1_columns_that_could_not_be_read_back_are_not_committed(cluster, tmp_path, depth):
+    (folder := tmp_path / "events").mkdir()
+    create = f"CREATE EXTERNAL TABLE {{}} STORED AS PARQUET LOCATION '{folder}'"
+    pyarrow.parquet.write_table(pyarrow.table({"id": [1]}), folder / "a.parquet")
+    run(cluster, create.format("events"))
+    pyarrow.parquet.write_table(nested(depth), folder / "b.parquet", store_schema=False)
+    assert state_of(cluster, "SELECT id FROM events") == "54000"
+    assert state_of(cluster, create.format("again")) == "54000"
+    run(cluster, create.format("ids (id BIGINT)"))
+    assert run(cluster, "SELECT sum(id) FROM ids") == [(3,)]
+    (folder / "b.parquet").unlink()
+    assert run(cluster, "SELECT * FROM events, t") == [(1, 1)]
+    assert state_of(cluster, f"CREATE VIEW v AS SELECT {'ARRAY[' * 61}1{']' * 61}") == "54000"
+
+
+def test_sto1_a_row_that_cannot_be_read_fails_only_its_own_name(cluster):
+    damages = {
+        "a": "tables SET schema = x'ffffffff0800000001020304050607'",
+        "b": "tables SET format = x'7f'",
+        "c": "stored_tables SET rules = x'7f'",
+        "v": "views SET schema = x'ffffffff0800000001020304050607'",
+        "w": "views SET reads = '{'",
+    }
+    run(cluster, ";".join(f"CREATE TABLE {name} AS SELECT 1 AS n" for name in "abc"))
+    run(cluster, ";".join(f"CREATE VIEW {name} AS SELECT n FROM t" for name in "vw"))
+    run(cluster, "CREATE VIEW above AS SELECT n FROM v")
+    cluster.stop()
+    with contextlib.closing(sqlite3.connect(cluster.catalog)) as catalog, catalog:
+        for name, damage in (damages | {"t": "tables SET statistics = x'ff'"}).items():
+            catalog.execute(f"UPDATE {damage} WHERE name = '{name}'")
+    cluster.start()
+    for name in [*damages, "above"]:
+        assert state_of(cluster, f"SELECT count(*) FROM {name}") == "XX001"
+    assert state_of(cluster, "INSERT INTO c VALUES (2)") == "XX001"
+    run(cluster, "INSERT INTO t VALUES (2); ANALYZE; SELECT * FROM information_schema.columns")
+    assert run(cluster, "SELECT count(*) FROM system.tables WHERE kind <> 'view'") == [(4,)]
+    run(cluster, "DROP TABLE a, b; DROP VIEW v CASCADE; CREATE OR REPLACE TABLE c AS SELECT 3 AS n")
+    run(cluster, "CREATE OR REPLACE VIEW w AS SELECT n FROM t UNION SELECT n FROM c")
+    assert run(cluster, "SELECT sum(n) FROM w") == [(6,)]
+
+
+@pytest.fixture
+def backup(tmp_path) -> Path:
+    """Of the empty catalog beside it."""
+    (catalog := tmp_path / "catalog.db").touch()
+    assert pivotwell("backup", "--catalog", catalog, "--to", tmp_path / "backup.db")
+    return tmp_path / "backup.db"
+
+
+def test_ops13_a_backup_follows_a_link_and_refuses_a_pipe(tmp_path, backup):
+    command, before = ["backup", "--catalog", tmp_path / "catalog.db", "--to"], backup.read_bytes()
+    os.mkfifo(pipe := tmp_path / "pipe")
+    for target, succeeds in [("backup.db", True), ("new.db", True), ("pipe", False)]:
+        (link := tmp_path / f"to-{target}").symlink_to(target)
+        assert (pivotwell(*command, link), link.is_symlink()) == (succeeds, True)
+    assert not pivotwell(*command, pipe)
+    assert pipe.is_fifo() and (tmp_path / "new.db").is_file() and backup.read_bytes() != before
+
+
+def test_led17_a_backup_that_is_named_as_the_catalog_stays_a_backup(tmp_path, backup):
+    catalog, before = tmp_path / "catalog.db", backup.read_bytes()
+    assert not pivotwell("restore", "--catalog", backup, "--from", catalog)
+    assert not pivotwell("backup", "--catalog", backup, "--to", backup)
+    assert pivotwell("backup", "--catalog", backup, "--to", tmp_path / "second.db")
+    assert backup.read_bytes() == before
+    assert pivotwell("backup", "--catalog", catalog, "--to", backup)
+
+
+def test_s48_a_login_with_a_slash_makes_no_file(tmp_path, backup, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    assert not pivotwell("restore", "--catalog", "ada/secret@host", "--from", backup)
+    assert not (tmp_path / "ada").exists()
+
+
+def test_ops9_a_replica_whose_disk_is_forgotten_can_be_retired(tmp_path):
+    with small_cluster(tmp_path) as cluster:
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        cluster.workers[1].kill()
+        with contextlib.closing(sqlite3.connect(cluster.catalog)) as catalog:
+            listed = "SELECT count(*) FROM disks"
+            wait_until(lambda: catalog.execute(listed).fetchone() == (1,), "it to be forgotten")
+        assert state_of(cluster, "ALTER WORKER 'worker-9' RETIRE") == "42704"
+        run(cluster, "ALTER WORKER 'worker-1' RETIRE")
+        run(cluster, "DROP VIEW v")
+
+
+@pytest.mark.parametrize("role", ["worker", "coordinator"])
+def test_sto4_a_flipped_bit_in_the_last_commit_of_one_node_stops_nothing(cluster, role):
+    cluster.stop()
+    stamps = {"worker": cluster.workers[0].dir / "tables", "coordinator": cluster.coordinator.dir}
+    line = bytearray((stamp := stamps[role] / "stamp").read_bytes())
+    line[12] ^= 1
+    stamp.write_bytes(line)
+    cluster.start()
+    run(cluster, "INSERT INTO t VALUES (2)")
+    assert run(cluster, "SELECT sum(n) FROM t") == [(3,)]

@@ -602,6 +602,17 @@ def test_k42_a_view_and_the_drop_of_its_table_do_not_both_commit(cluster, db, la
     assert found == [] or answer(db, f"SELECT a FROM {view}") == []
 
 
+def test_k42_views_that_are_replaced_at_once_close_no_circle(cluster, db):
+    db.execute("CREATE VIEW k42_a AS SELECT 1 AS n; CREATE VIEW k42_b AS SELECT 2 AS n")
+    db.execute("CREATE VIEW k42_c AS SELECT n FROM k42_b")
+    with cluster.connect() as other:
+        other.execute("BEGIN; CREATE OR REPLACE VIEW k42_a AS SELECT n FROM k42_c")
+        db.execute("CREATE OR REPLACE VIEW k42_b AS SELECT n FROM k42_a")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            other.execute("COMMIT")
+    assert db.execute("SELECT n FROM k42_c").fetchall() == [(1,)]
+
+
 def test_k42_a_view_does_not_commit_once_its_table_has_been_made_again(cluster, db):
     db.execute("CREATE TABLE k42_again (a int)")
     with cluster.connect() as other:

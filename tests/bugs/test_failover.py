@@ -2,6 +2,10 @@
 
 import concurrent.futures
 import contextlib
+import os
+import time
+from pathlib import Path
+from urllib.parse import urlsplit
 
 import psycopg
 import pyarrow
@@ -12,6 +16,7 @@ from harness import disks, flight
 from harness.cluster import Cluster, Node, wait_until
 from harness.postgres import Postgres
 from harness.preload import preloading
+from harness.proxy import Proxy
 from tests.bugs import test_recovery
 from tests.bugs.test_storage import run
 
@@ -280,3 +285,124 @@ def test_p48_disks_that_are_newer_than_the_standby_can_vouch_for_it(tmp_path):
         postgres.fail_over()
         cluster.start()
         assert run(cluster, "SELECT n FROM t") == [(1,)]
+
+
+def folder_of(postgres: Postgres) -> Path:
+    with psycopg.connect(postgres.url) as database:
+        return Path(database.execute("SHOW data_directory").fetchone()[0])
+
+
+@contextlib.contextmanager
+def commit_held_up(postgres: Postgres, commit):
+    """Runs the block while `commit` has checked its files, and waits for the database."""
+    with psycopg.connect(postgres.url) as database:
+        database.execute("LOCK TABLE tables IN EXCLUSIVE MODE")
+        pool = concurrent.futures.ThreadPoolExecutor()
+        committing = pool.submit(commit)
+        pool.shutdown(wait=False)
+        waits = "SELECT 1 FROM pg_locks WHERE NOT granted AND relation = 'tables'::regclass"
+        wait_until(lambda: database.execute(waits).fetchall(), "the commit")
+        yield committing
+
+
+def test_sto2_a_failover_does_not_let_a_write_commit_whose_file_is_deleted(tmp_path):
+    with started(tmp_path) as (cluster, postgres):
+        sleeper = cluster.coordinators[1]
+        writer = cluster.connect(sleeper)
+        writer.execute("CREATE TABLE t AS SELECT 1 AS n")
+        writer.execute("BEGIN; INSERT INTO t VALUES (2)")
+        with commit_held_up(postgres, writer.commit) as committing:
+            sleeper.pause()
+        postgres.lag()
+        wait_until(lambda: len(disks.copy_counts(cluster.workers)) == 1, "the deletion")
+        postgres.fail_over()
+        sleeper.resume()
+        assert committing.exception()
+        wait_until(lambda: ask(cluster, sleeper, test_recovery.RECOVER) == [], "a recovery")
+        assert ask(cluster, sleeper, "SELECT n FROM t") == [(1,)]
+
+
+def test_gap2_an_old_primary_deletes_no_file_that_the_new_one_is_committing(tmp_path):
+    with started(tmp_path) as (cluster, old), contextlib.closing(Postgres()) as new:
+        moved, address = cluster.coordinators[1], urlsplit(old.url).netloc.split("@")[1]
+        proxy = Proxy(address)
+        at = next(at for at, word in enumerate(moved.command) if word.startswith("--catalog"))
+        moved.command[at : at + 2] = ["--catalog", old.url.replace(address, proxy.address)]
+        cluster.restart(moved)
+        await_service(cluster, moved)
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        standby = folder_of(new).with_name("standby")
+        new.crash()
+        old.lag()
+        folder_of(old).with_name("standby").rename(standby)
+        new.fail_over()
+        proxy._target = ("127.0.0.1", urlsplit(new.url).port)
+        proxy.cut()
+        with psycopg.connect(old.url, autocommit=True) as database:
+            open_epochs = "SELECT count(*) FROM epochs WHERE closed = 0"
+            wait_until(lambda: database.execute(open_epochs).fetchone() == (1,), "the closing")
+
+        with psycopg.connect(new.url) as database, concurrent.futures.ThreadPoolExecutor() as pool:
+            database.execute("LOCK TABLE tables IN EXCLUSIVE MODE")
+            insert = pool.submit(ask, cluster, moved, "INSERT INTO t VALUES (2)")
+            # The old primary's coordinator looks for orphans every second.
+            concurrent.futures.wait([insert], timeout=3)
+            database.commit()
+        assert insert.result() == []
+        assert ask(cluster, moved, "SELECT sum(n) FROM t") == [(3,)]
+
+
+def test_sto6_a_statement_waits_for_a_standby_to_be_promoted(tmp_path):
+    with started(tmp_path) as (cluster, postgres), concurrent.futures.ThreadPoolExecutor() as pool:
+        writer, signal = cluster.connect(), folder_of(postgres) / "standby.signal"
+        writer.execute("CREATE TABLE t AS SELECT 1 AS n")
+        writer.execute("BEGIN; INSERT INTO t VALUES (2)")
+        postgres.crash()
+        signal.touch()
+        os.chown(signal, signal.parent.stat().st_uid, -1)
+        postgres.start()
+        insert = pool.submit(writer.execute, "INSERT INTO t VALUES (3); COMMIT")
+        query = pool.submit(ask, cluster, cluster.coordinators[1], "SELECT min(n) FROM t")
+        assert not concurrent.futures.wait([insert, query], timeout=1).done
+        postgres.administer("SELECT pg_promote()")
+        assert (insert.exception(), query.result()) == (None, [(1,)])
+        assert run(cluster, "SELECT sum(n) FROM t") == [(6,)]
+
+
+class ForgetfulProxy(Proxy):
+    """After `forget`, the connections that were open carry nothing, and new ones work."""
+
+    forgotten = ()
+
+    def forget(self):
+        self.forgotten = [end for pair in self._pairs for end in pair]
+
+    def _pass_on(self, source, target):
+        with contextlib.suppress(OSError):
+            while (data := source.recv(65536)) and source not in self.forgotten:
+                target.sendall(data)
+
+
+@pytest.mark.parametrize("idle_seconds", [0, 3])
+def test_p57_a_query_outlives_dead_connections_to_the_catalog(tmp_path, idle_seconds):
+    """A busy coordinator meets a dead connection in a renewal, and an idle one in a read."""
+    wide = "SELECT n, repeat('x', 500) FROM generate_series(1, 300000) g(n)"
+    failed = "SELECT 1 FROM system.queries WHERE state = 'failed'"
+    with contextlib.closing(Postgres()) as postgres:
+        url = urlsplit(postgres.url)
+        address = f"{url.hostname}:{url.port}"
+        options = {"workers": 2, "slots": 1, "coordinators": 2, "catalog": "sqlite"}
+        with Cluster(tmp_path, flags=["--catalog", postgres.url], **options) as cluster:
+            cut_off, proxy = cluster.coordinator, ForgetfulProxy(address)
+            cut_off.command = [it.replace(address, proxy.address) for it in cut_off.command]
+            cluster.restart(cut_off)
+            wait_until(lambda: cluster.active_workers(cut_off) == 2, "its workers")
+            cluster.addresses = cluster.coordinators[1].doors
+            with contextlib.closing(cluster.connect(cut_off)) as connection:
+                connection.execute(f"BEGIN; DECLARE c CURSOR FOR {wide}; FETCH 1 FROM c")
+                time.sleep(idle_seconds)
+                proxy.forget()
+                assert proxy.forgotten
+                with contextlib.suppress(TimeoutError):
+                    wait_until(lambda: run(cluster, failed), "it to be given up", 20)
+                assert connection.execute("MOVE ALL IN c").statusmessage == "MOVE 299999"

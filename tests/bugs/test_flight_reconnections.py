@@ -1,6 +1,7 @@
 """What a Flight SQL client keeps, or is refused, since its library may reconnect unasked."""
 
 import contextlib
+import subprocess
 from functools import partial
 
 import adbc_driver_flightsql.dbapi as adbc
@@ -8,9 +9,10 @@ import pytest
 from pyarrow import ArrowException, flight
 
 from harness import flight as wire
+from harness import paths
 from harness.cluster import Cluster
 from harness.proxy import Proxy
-from tests.bugs import known_issue
+from tests.bugs.outcomes import recovered, rows_or_none
 
 HEADER = "adbc.flight.sql.rpc.call_header.timezone"
 
@@ -38,23 +40,11 @@ def proxy(cluster):
     return Proxy(cluster.addresses["flight"])
 
 
-class Bare:
-    """`pyarrow.flight`, which takes no pass from a reply. It repeats that of its login, if any."""
+class Bare(wire.SqlClient):
+    """`pyarrow.flight`, which takes no pass from a reply."""
 
     def __init__(self, proxy: Proxy, *login: str):
-        self.client = flight.connect(f"grpc://{proxy.address}")
-        headers = [self.client.authenticate_basic_token(*login)] if login else []
-        self.options = flight.FlightCallOptions(headers=headers)
-
-    def run(self, sql: str) -> list:
-        """The first column of its answer."""
-        endpoints = self.client.get_flight_info(wire.query(sql), self.options).endpoints
-        tables = [self.client.do_get(it.ticket, self.options).read_all() for it in endpoints]
-        return [value for table in tables for value in table[0].to_pylist()]
-
-    def set_option(self, name: str, value: str) -> None:
-        entry = wire.field(1, name.encode()) + wire.field(2, wire.field(1, value.encode()))
-        list(self.client.do_action(("SetSessionOptions", wire.field(1, entry)), self.options))
+        super().__init__(proxy.address, *login)
 
 
 @pytest.mark.parametrize("login", [(), ("ada", "x")], ids=["no pass", "the login's pass"])
@@ -159,10 +149,6 @@ def test_k79_nor_into_one_that_a_driver_keeps_open(db, sharing):
     assert keys(db) == [1, 2, 3]
 
 
-@known_issue(
-    "connections that share a pass overwrite each other's record of their session",
-    fails_with="half of the transaction has committed",
-)
 def test_k79_a_shared_pass_splits_no_transaction(db, proxy):
     first, second = Bare(proxy, "ada", "x"), Bare(proxy)
     second.options = first.options
@@ -176,7 +162,182 @@ def test_k79_a_shared_pass_splits_no_transaction(db, proxy):
     assert keys(db) in ([1], [1, 2, 3]), "half of the transaction has committed"
 
 
-@known_issue("a header counts twice towards what a pass can carry", fails_with="55000")
+def beside(first: Bare, address: str) -> wire.SqlClient:
+    second = wire.SqlClient(address)
+    second.options = first.options
+    return second
+
+
+@pytest.mark.parametrize("leaves", [False, True])
+def test_k79_a_loss_is_not_forgotten_once_another_has_been_told_of_it(db, proxy, leaves):
+    first = Bare(proxy, "ada", "x")
+    first.run("BEGIN; INSERT INTO t VALUES (2)")
+    proxy.cut()
+    second = beside(first, proxy.address)
+    with pytest.raises(ArrowException, match="25P02"):
+        second.run("ROLLBACK")
+    for sql in "BEGIN", "INSERT INTO t VALUES (5)", "COMMIT":
+        second.run(sql)
+    if leaves:
+        second.client.close()
+    for sql in "INSERT INTO t VALUES (3)", "COMMIT":
+        with pytest.raises(ArrowException, match="25P02"):
+            first.run(sql)
+    assert keys(db) == [1, 5]
+
+
+def test_k79_a_block_that_follows_anothers_in_one_call_is_recorded(db, proxy):
+    first = Bare(proxy, "ada", "x")
+    first.run("BEGIN; INSERT INTO t VALUES (2)")
+    second = beside(first, proxy.address)
+    with pytest.raises(ArrowException, match="25P02"):
+        second.run("SELECT 1")
+    second.run("ROLLBACK; BEGIN; INSERT INTO t VALUES (3)")
+    first.run("COMMIT")
+    proxy.cut()
+    with pytest.raises(ArrowException, match="25P02"):
+        second.run("INSERT INTO t VALUES (4); COMMIT")
+    assert keys(db) == [1, 2]
+
+
+def test_k79_a_setting_does_not_pass_between_connections(proxy):
+    first = Bare(proxy, "ada", "x")
+    first.run("SELECT 1")
+    beside(first, proxy.address).run("SET timezone = 'Asia/Tokyo'")
+    proxy.cut()
+    with pytest.raises(ArrowException, match="55000"):
+        first.run("SHOW timezone")
+    assert first.run("SHOW timezone") == ["UTC"]
+
+
+def test_k79_drivers_that_began_with_one_pass_each_keep_their_own(db, proxy, sharing):
+    with sharing(autocommit=False) as first, sharing(autocommit=True) as second:
+        with first.cursor() as one, second.cursor() as two:
+            one.executemany("INSERT INTO t VALUES (?)", [[2]])
+            two.executescript("SET timezone = 'Asia/Tokyo'")
+            proxy.cut()
+            assert zone_after(second) == "Asia/Tokyo"
+            with pytest.raises(adbc.Error, match="25P02"):
+                one.execute("INSERT INTO t VALUES (3)")
+        first.rollback()
+        assert zone_after(first) == "UTC"
+    assert keys(db) == [1]
+
+
+def test_k79_a_transaction_that_two_connections_took_writes_for_does_not_commit(db, proxy):
+    passes = []
+
+    class Listener(flight.ClientMiddleware):
+        def received_headers(self, headers):
+            passes.extend(headers.get("authorization", []))
+
+    class Listeners(flight.ClientMiddlewareFactory):
+        def start_call(self, _):
+            return Listener()
+
+    first, second = Bare(proxy), Bare(proxy)
+    first.client = flight.connect(f"grpc://{proxy.address}", middleware=[Listeners()])
+    transaction = first.begin()
+    second.options = flight.FlightCallOptions(headers=[(b"authorization", passes[-1].encode())])
+    second.run("INSERT INTO t VALUES (2)", transaction)
+    first.run("INSERT INTO t VALUES (3)", transaction)
+    with pytest.raises(ArrowException, match="another connection"):
+        first.end(transaction, commit=True)
+    assert keys(db) == [1]
+
+
+def with_a_block_of_adbc(proxy: Proxy, stack: contextlib.ExitStack):
+    connection = stack.enter_context(adbc.connect(f"grpc://{proxy.address}"))
+    cursor = stack.enter_context(connection.cursor())
+    return lambda a: cursor.executemany("INSERT INTO t VALUES (?)", [[a]]), connection.commit
+
+
+def with_a_block_of_sql(proxy: Proxy, _):
+    client = Bare(proxy, "ada", "x")
+
+    def insert(a: int) -> None:
+        client.run(f"{'BEGIN;' * (a == 1)} INSERT INTO t VALUES ({a})")
+
+    return insert, partial(client.run, "COMMIT")
+
+
+@pytest.mark.parametrize("connect", [with_a_block_of_adbc, with_a_block_of_sql])
+@pytest.mark.parametrize("fault", ["failover", "restore"])
+def test_rec1_a_record_that_the_catalog_lost_splits_no_transaction(tmp_path, connect, fault):
+    catalog, backup = "postgres" if fault == "failover" else "sqlite", tmp_path / "backup.db"
+    with (
+        Cluster(tmp_path / "c", workers=2, catalog=catalog) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+
+        def tool(*words):
+            subprocess.run([paths.PROGRAM, *words, "--catalog", cluster.catalog], check=True)
+
+        assert rows_or_none(cluster, "CREATE TABLE t (a int)") == []
+        proxy = Proxy(cluster.addresses["flight"])
+        insert, commit = connect(proxy, stack)
+        cluster.postgres.lag() if fault == "failover" else tool("backup", "--to", backup)
+        insert(1)
+        if fault == "failover":
+            cluster.postgres.fail_over()
+        else:
+            cluster.coordinator.kill()
+            cluster.set_catalog_aside("lost")
+            tool("restore", "--from", backup)
+            cluster.restart(cluster.coordinator)
+        assert recovered(cluster, "SELECT count(*) FROM t") == [(0,)]
+        proxy.cut()
+        for step in partial(insert, 2), commit:
+            with pytest.raises((adbc.Error, ArrowException), match=r"25P02|55000"):
+                step()
+        assert rows_or_none(cluster, "SELECT * FROM t") == []
+
+
+@pytest.mark.parametrize("is_told", [False, True])
+def test_rec1_a_driver_goes_on_after_rolling_a_lost_transaction_back(db, proxy, is_told):
+    with adbc.connect(f"grpc://{proxy.address}") as connection:
+        zone_after(connection, "INSERT INTO t VALUES (2)")
+        proxy.cut()
+        if is_told:
+            with pytest.raises(adbc.Error, match="25P02"):
+                zone_after(connection)
+        connection.rollback()
+        zone_after(connection, "INSERT INTO t VALUES (3)")
+        connection.commit()
+    assert keys(db) == [1, 3]
+
+
+def test_rec1_a_restart_of_the_database_costs_a_client_one_error_at_most(tmp_path):
+    with Cluster(tmp_path, workers=2, catalog="postgres") as cluster:
+        proxy = Proxy(cluster.addresses["flight"])
+        bare = Bare(proxy, "ada", "x")
+        with adbc.connect(f"grpc://{proxy.address}") as driver:
+            cluster.postgres.crash()
+            cluster.postgres.start()
+            recovered(cluster, "SELECT 1")
+            zone_after(driver)
+            proxy.cut()
+            assert zone_after(driver) == "UTC"
+        with pytest.raises(ArrowException, match="55000"):
+            bare.run("SELECT 1")
+        proxy.cut()
+        assert bare.run("SELECT 1") == [1]
+
+
+def test_k80_a_setting_outlives_a_reconnection_beside_the_long_header_that_it_replaced(proxy):
+    options = {HEADER.replace("timezone", "application_name"): "x" * 1800}
+    with (
+        adbc.connect(f"grpc://{proxy.address}", db_kwargs=options, autocommit=True) as connection,
+        connection.cursor() as cursor,
+    ):
+        cursor.execute("SET application_name = 'short'")
+        cursor.fetchall()
+        proxy.cut()
+        assert zone_after(connection) == "UTC"
+        cursor.execute("SHOW application_name")
+        assert cursor.fetchall() == [("short",)]
+
+
 def test_k80_a_long_header_outlives_a_reconnection(proxy):
     options = {HEADER.replace("timezone", "application_name"): "x" * 1100}
     with adbc.connect(f"grpc://{proxy.address}", db_kwargs=options, autocommit=True) as connection:

@@ -7,6 +7,7 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.postgres import Postgres
+from tests.bugs.test_suite import library
 
 #: With 6 kB in each, they do not fit on the smallest worker.
 ROWS = 6000
@@ -70,6 +71,45 @@ def frames(offsets: list[str]) -> list[str]:
 def test_q17_no_offset_of_a_range_reaches_the_nulls(servers, key, order):
     windows = [f"OVER (ORDER BY {order} RANGE {frame})" for frame in frames(KEYS[key][1:])]
     agree(servers, key, [f"sum(v) {window}" for window in windows])
+
+
+#: The allocator's background threads lose their cores while they give pages back.
+SLOW_PURGES = r"""
+#define _GNU_SOURCE
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int madvise(void *address, size_t length, int advice) {
+    char thread[16] = "";
+    prctl(PR_GET_NAME, thread);
+    if (strcmp(thread, "jemalloc_bg_thd") == 0) usleep(100000);
+    return syscall(SYS_madvise, address, length, advice);
+}
+"""
+
+
+def test_n47_a_wide_column_that_no_call_reads_fills_no_worker(servers, tmp_path):
+    windows = [f"OVER (ORDER BY k RANGE {it})" for it in frames(KEYS["timestamp"][1:])]
+    with Cluster(tmp_path, [], 1, memory="192MiB") as cluster, cluster.connect() as ours:
+        agree((ours, servers[1]), "timestamp", [f"sum(v) {window}" for window in windows])
+        assert "starts again" not in cluster.log_of(cluster.workers[0])
+
+
+def test_n47_a_slow_purge_fails_no_query_that_fits(servers, tmp_path):
+    """The calls read the pad, so the first tries fill the worker, and the last needs their room."""
+    windows = [f"OVER (ORDER BY k RANGE {it})" for it in frames(KEYS["timestamp"][1:])]
+    calls = [f"count(pad) {window}" for window in windows]
+    expected = results(servers[1], "timestamp", calls)
+    slow = library(SLOW_PURGES, tmp_path) | {"_RJEM_MALLOC_CONF": "dirty_decay_ms:1000"}
+    with (
+        Cluster(tmp_path / "cluster", [], 1, memory="192MiB", environment=slow) as cluster,
+        cluster.connect() as ours,
+    ):
+        for _ in range(3):
+            assert results(ours, "timestamp", calls, spills=True) == expected
+        assert cluster.workers[0].peak_memory_bytes <= 192 << 20
 
 
 @pytest.mark.parametrize(

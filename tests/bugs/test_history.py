@@ -209,6 +209,7 @@ def test_p34_an_export_that_is_given_up_as_it_is_published_has_finished(tmp_path
         wait_until(lambda: stall.stat().st_size, "it to publish")
         cluster.coordinator.pause()
         wait_until(lambda: other.execute(row).fetchone()[0] == "failed", "it to be given up")
+        assert other.execute(row).fetchall() == [("failed", "08007")]
         stall.unlink()
         cluster.coordinator.resume()
         assert running.result() == [] and file.read_text().split()[-1] == "7"

@@ -186,10 +186,6 @@ def test_p26_nor_does_one_that_is_rolled_back_in_place_if_it_has_a_stored_table(
     ask_an_old_catalog_that_alone_is_left(cluster, tmp_path / "old.db", shutil.copyfile)
 
 
-@known_issue(
-    "without stored tables, a catalog rolled back in place is believed if every node is emptied",
-    fails_with=r"assert \[\(1,\)\] == \[\(2,\)\]",
-)
 def test_p26_nor_does_one_that_is_rolled_back_in_place(cluster, tmp_path):
     """No node can tell it from a restart on scratch disks. `docs/catalog.md` has it as a limit."""
     ask_an_old_catalog_that_alone_is_left(cluster, tmp_path / "old.db", shutil.copyfile)

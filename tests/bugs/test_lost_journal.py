@@ -34,12 +34,10 @@ def in_database(postgres: Postgres, sql: str, *values) -> list[tuple]:
         return cursor.fetchall() if cursor.description else []
 
 
-def last_part(postgres: Postgres) -> int:
-    return in_database(postgres, "SELECT max(part) FROM journals")[0][0]
-
-
-def cut_journal(postgres: Postgres, after: int) -> None:
-    in_database(postgres, "DELETE FROM journals WHERE part > %s", after)
+def cut_journal(postgres: Postgres) -> None:
+    """Leaves the save that comes before all pages. By the time that a client has its first row, the
+    eight slices that began together may all be saved, and they are half of the answer."""
+    in_database(postgres, "DELETE FROM journals WHERE part > (SELECT min(part) FROM journals)")
 
 
 def await_adoption(cluster: Cluster, adopter: Node) -> None:
@@ -59,6 +57,7 @@ def test_p55_no_client_goes_on_with_pages_that_an_adopter_has_made(tmp_path, che
         reader.read(owner, until=ROWS // 2)
         owner.kill()
         postgres.fail_over()
+        cut_journal(postgres)
         await_adoption(cluster, other)
         with pytest.raises(pyarrow.ArrowException, match=LOST):
             reader.read(other)
@@ -70,12 +69,11 @@ def test_p55_no_client_goes_on_with_pages_that_were_made_for_a_stale_request(tmp
     """The count of rows cannot tell. The coordinator that has those pages is asked itself."""
     with started(tmp_path) as (cluster, postgres):
         (owner, other), reader = cluster.coordinators, Reader(cluster, 0)
-        reader.read(owner, until=1000)
-        stale, part = copy.copy(reader), last_part(postgres)
-        stale.numbers = list(reader.numbers)
+        stale = copy.copy(reader)
+        stale.numbers = []
         reader.read(owner, until=ROWS // 2)
         owner.kill()
-        cut_journal(postgres, after=part)
+        cut_journal(postgres)
         stale.read(other, until=len(reader.numbers) - 10_000)
         with pytest.raises(pyarrow.ArrowException, match=LOST):
             reader.read(other)
@@ -84,10 +82,9 @@ def test_p55_no_client_goes_on_with_pages_that_were_made_for_a_stale_request(tmp
 def test_p55_the_shell_fails_and_prints_no_row_twice(tmp_path):
     with started(tmp_path) as (cluster, postgres), Shell(cluster.coordinators, LONG) as shell:
         rows = shell.rows(int, len)
-        printed, part = [next(rows)], last_part(postgres)
-        printed += itertools.islice(rows, ROWS // 2)
+        printed = list(itertools.islice(rows, ROWS // 2 + 1))
         cluster.coordinator.kill()
-        cut_journal(postgres, after=part)
+        cut_journal(postgres)
         await_adoption(cluster, cluster.coordinators[1])
         with pytest.raises(RuntimeError, match=LOST):
             for row in rows:

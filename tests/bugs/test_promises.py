@@ -563,7 +563,10 @@ def test_p41_a_transaction_outlives_every_copy_of_rows_that_a_later_write_has_re
     """The second insert's plan checks its key against the first one's file, which is gone."""
     with stage(tmp_path, workers=2) as it, contextlib.closing(it.cluster.connect()) as connection:
         connection.execute("CREATE TABLE t (n INT PRIMARY KEY) WITH (copies = 1)")
-        connection.execute("BEGIN; INSERT INTO t VALUES (1); INSERT INTO t VALUES (2)")
+        # The file's bounds cannot spare it from being read, and no copy can reach an emptied disk.
+        connection.execute("BEGIN; INSERT INTO t VALUES (1), (3); INSERT INTO t VALUES (2)")
+        for copy in list((tmp_path / "cluster").rglob("*.parquet")):
+            copy.unlink()
         for worker in it.cluster.workers:
             it.empty(worker)
         connection.execute("COMMIT")

@@ -407,7 +407,7 @@ def test_p26_an_emptied_disk_does_not_vouch_for_a_catalog(cluster):
 
 @on_each_catalog
 def test_p26_a_restored_catalog_that_alone_is_left_is_refused(tmp_path, catalog):
-    """The cluster's own catalog is not, so nodes may all have scratch disks."""
+    """So is the cluster's own, which may have been rolled back in place."""
 
     def start_with_empty_folders() -> None:
         cluster.stop()
@@ -420,13 +420,16 @@ def test_p26_a_restored_catalog_that_alone_is_left_is_refused(tmp_path, catalog)
         backup = back_up(cluster)
         run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
         start_with_empty_folders()
+        assert state_of(cluster, "SELECT * FROM v") == "55000"
+        run(cluster, ACCEPT)
         assert run(cluster, "SELECT * FROM v") == [(2,)]
         replace_catalog(cluster, backup)
         for _ in range(2):
             start_with_empty_folders()
             assert state_of(cluster, "SELECT * FROM v") == "55000"
         run(cluster, ACCEPT)
-        start_with_empty_folders()
+        cluster.stop()
+        cluster.start()
         assert run(cluster, "SELECT * FROM v") == [(1,)]
 
 
@@ -454,19 +457,20 @@ def test_p26_a_failover_that_was_lived_through_is_not_held_against_the_catalog(t
         cluster.postgres.fail_over()
         wait_until(has_settled, "it to note its new timeline")
         cluster.stop()
-        for worker in cluster.workers:
-            shutil.rmtree(worker.dir)
+        shutil.rmtree(cluster.workers[0].dir)
         cluster.start()
         assert run(cluster, "SELECT * FROM v") == [(1,)]
 
 
-def test_p26_a_coordinator_that_has_its_record_starts_with_any_disks(cluster):
+def test_p26_a_coordinators_record_does_not_stand_in_for_emptied_replicas(cluster):
     run(cluster, "CREATE VIEW v AS SELECT 1")
     kill_all(cluster)
     cluster.stop()
     for worker in cluster.workers:
         shutil.rmtree(worker.dir)
     cluster.start()
+    assert state_of(cluster, "SELECT * FROM v") == "55000"
+    assert run(cluster, ACCEPT) == [("t", "1")]
     assert run(cluster, "SELECT * FROM v") == [(1,)]
 
 
@@ -548,6 +552,7 @@ def test_p48_a_new_disk_stands_for_the_old_one_only_once_it_has_spoken(tmp_path)
         for worker in cluster.workers:
             shutil.rmtree(worker.dir)
         cluster.start()
+        run(cluster, ACCEPT)
         run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
         cluster.coordinator.kill()
         for log in cluster.folder.glob("catalog.db-*"):

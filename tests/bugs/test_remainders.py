@@ -217,11 +217,6 @@ def test_c47_any_long_series_is_made_in_batches(small, sql):
     assert outcome(small, f"SELECT count(*) FROM {sql}") == [(3_000_000,)]
 
 
-@known_issue(
-    "mode and array_agg over a large sorted subquery can fail with 53200",
-    fails_with="assert '53200' ==",
-    strict=False,
-)
 @cases(
     mode="mode() WITHIN GROUP (ORDER BY i % 997)",
     drawn="cardinality(array_agg(i + (random() * 0)::int))",
@@ -247,9 +242,6 @@ def test_c49_a_subquery_unnests_a_long_array_about_as_quickly_as_a_join(small):
     assert seconds(f"SELECT (SELECT sum(u) FROM unnest(a) u) FROM {rows}") < 10 * joined
 
 
-@known_issue(
-    "each coordinator counts a user's max_spool by itself", fails_with=r"assert \[\] == '53400'"
-)
 def test_c50_max_spool_is_that_of_the_cluster(tmp_path):
     """It also bounds the constants of open queries. Two of these fit, as at one coordinator."""
     endless = (
@@ -307,11 +299,6 @@ def test_q139_rare_types_meet_as_in_postgresql(small, sql):
 
 
 @pytest.mark.long
-@known_issue(
-    "a 70 s pause of the only coordinator fails a streaming query whose rows can vary",
-    fails_with="40001: rows that cannot be computed again",
-    strict=False,
-)
 def test_p51_random_rows_outlive_a_long_pause_of_the_only_coordinator(tmp_path):
     """The answer is far more than a coordinator fetches ahead, and the pause outlasts a ping."""
     sql = "SELECT random() AS r, repeat('x', 2000) FROM generate_series(1, 600000)"
@@ -326,11 +313,6 @@ def test_p51_random_rows_outlive_a_long_pause_of_the_only_coordinator(tmp_path):
 
 
 @pytest.mark.long
-@known_issue(
-    "a COMMIT that is cut off from all workers for long can say that it lost a file",
-    fails_with="AssertionError: .*the write has lost every copy",
-    strict=False,
-)
 def test_p52_a_commit_that_is_cut_off_from_all_workers_has_lost_no_file(tmp_path):
     """The workers are back during its second wait. To fail for the lack of them would do too."""
     with (

@@ -2,8 +2,10 @@
 
 import concurrent.futures
 import contextlib
+import itertools
 import shutil
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -506,3 +508,72 @@ def test_s25_an_insert_drops_no_field_of_a_struct(cluster):
     run(cluster, "CREATE TABLE t AS SELECT named_struct('depot', 1, 'weight', 2) AS x WHERE false")
     if not error_of(cluster, "INSERT INTO t SELECT named_struct('depot', 7, 'wieght', 8)"):
         assert run(cluster, "SELECT x['depot'], x['weight'] FROM t") == [(7, 8)]
+
+
+@pytest.mark.parametrize("form", ["BEGIN; {}; COMMIT", "{}"])
+def test_sto5_a_write_of_new_keys_commits_beside_steady_writers(tmp_path, form):
+    def write_steadily(first: int) -> int:
+        with cluster.connect(cluster.coordinators[1]) as connection:
+            for count in itertools.count(1):
+                connection.execute(f"INSERT INTO scans VALUES ({first - 2 * count})")
+                if done.is_set():
+                    return count
+
+    bulk, done = "INSERT INTO scans SELECT * FROM generate_series(1, 500000)", threading.Event()
+    with (
+        small_cluster(tmp_path, coordinators=2) as cluster,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        run(cluster, "CREATE TABLE scans (id BIGINT PRIMARY KEY)")
+        others = [pool.submit(write_steadily, first) for first in [0, 1]]
+        try:
+            wait_until(lambda: run(cluster, "SELECT 1 FROM scans"), "the others")
+            run(cluster, f"SET statement_timeout = '60s'; {form.format(bulk)}")
+        finally:
+            done.set()
+        rows = 500_000 + sum(it.result() for it in others)
+        assert run(cluster, "SELECT count(*), count(DISTINCT id) FROM scans") == [(rows, rows)]
+        assert run(cluster, f"SELECT count(*) FROM system.queries WHERE sql = '{bulk}'") == [(1,)]
+
+
+def repeat_beside(cluster: Cluster, sql: str, times: int, others: list[str]) -> None:
+    def repeat_others() -> None:
+        with cluster.connect() as connection:
+            for other in itertools.takewhile(lambda _: not done.is_set(), itertools.cycle(others)):
+                connection.execute(other)
+
+    done = threading.Event()
+    with concurrent.futures.ThreadPoolExecutor() as pool, cluster.connect() as connection:
+        repeating = pool.submit(repeat_others)
+        try:
+            for _ in range(times):
+                connection.execute(sql)
+        finally:
+            done.set()
+        repeating.result()
+
+
+def test_sto7_an_insert_outlasts_many_replacements_of_its_table(tmp_path):
+    tries = "SELECT count(*) FROM system.queries WHERE sql LIKE 'INSERT%'"
+    insert = f"INSERT INTO t SELECT count(*) FROM ({SLOW_NOTHING.replace('30000000', '1000000')}) a"
+    with small_cluster(tmp_path) as cluster, concurrent.futures.ThreadPoolExecutor() as pool:
+        run(cluster, "CREATE TABLE t (n BIGINT)")
+        inserting = pool.submit(error_of, cluster, insert)
+        while not inserting.done() and run(cluster, tries) < [(9,)]:
+            run(cluster, "CREATE OR REPLACE TABLE t (n BIGINT)")
+        assert inserting.result() is None
+
+
+def test_sto8_a_table_may_go_while_it_is_altered_if_it_exists(tmp_path):
+    others = ["CREATE TABLE t (n INT)", "CREATE OR REPLACE TABLE t (n INT)", "DROP TABLE t"]
+    with small_cluster(tmp_path) as cluster:
+        repeat_beside(cluster, "ALTER TABLE IF EXISTS t SET (row_count = 5)", 1000, others)
+
+
+def test_sto9_json_is_refused_as_a_key(tmp_path):
+    with small_cluster(tmp_path) as cluster:
+        with pytest.raises(psycopg.errors.UndefinedObject):
+            run(cluster, "CREATE TABLE t (n INT, x json, UNIQUE (n, x))")
+        run(
+            cluster, "CREATE TABLE t (x jsonb PRIMARY KEY, y json); INSERT INTO t VALUES ('1', '1')"
+        )

@@ -91,20 +91,77 @@ def test_a_cast_to_an_array_of_bpchar_has_items_of_that_type(agree, array):
         cardinality({items}) FROM codes ORDER BY c""")
 
 
-@known_issue(
-    "a few first uses do not decide which type of text a parameter is beside a char(n)",
-    fails_with="AssertionError",
-)
+FIRST_USES = [
+    "'z'::name = $1",
+    "$1 IN ('y'::name, 'z')",
+    "coalesce($1, 'z'::name)",
+    "$1 IN (SELECT 'z'::name)",
+    "(SELECT rank() OVER (PARTITION BY $1))",
+    "(SELECT $1)",
+    "(SELECT x FROM (SELECT ($1) AS x) s)",
+    "(WITH w AS (SELECT $1 AS x) SELECT x FROM w)",
+    "c IN (SELECT $1)",
+    "(SELECT max($1))",
+    "(SELECT string_agg('z', $1))",
+    "(SELECT max($1) OVER ())",
+    "(SELECT rank() OVER (ORDER BY $1))",
+    "(SELECT 1 ORDER BY $1)",
+    "(SELECT 1 GROUP BY $1)",
+    "(VALUES ($1))",
+    "trim($1)",
+    "position($1 IN 'z')",
+    "$1 ~ 'z'",
+    "$1 SIMILAR TO 'z'",
+    '$1 COLLATE "C" = v',
+    *(
+        use.replace("@", column)
+        for column in ("c", "v", "v::text", "v::name")
+        for use in (
+            "array_position(ARRAY[@], $1)",
+            "array_positions(ARRAY[@], $1)",
+            "array_append(ARRAY[@], $1)",
+            "array_prepend($1, ARRAY[@])",
+            "array_remove(ARRAY[@], $1)",
+            "array_replace(ARRAY[@], 'z', $1)",
+            "array_to_string(ARRAY[@], $1)",
+            "ARRAY[@, $1]",
+            "'z' IN (SELECT $1 UNION SELECT @ FROM codes)",
+            "'z' IN (SELECT @ FROM codes UNION ALL SELECT $1)",
+            "'z' IN (SELECT $1 INTERSECT SELECT @ FROM codes)",
+            "'z' IN (SELECT @ FROM codes EXCEPT SELECT $1)",
+            "(@, 1) = ($1, 1)",
+            "(@, 1) < ($1, 1)",
+            "(@, 1) IN (($1, 1), ('z', 2))",
+            "@ IS DISTINCT FROM $1",
+            "@ || $1",
+            "@ LIKE $1",
+            "greatest(@, $1)",
+            "(SELECT lag(@, 1, $1) OVER () FROM codes LIMIT 1)",
+        )
+    ),
+    *(f"'z' IN (VALUES ('z'::{own}), ($1))" for own in ("char(2)", "varchar", "text", "name")),
+]
+
+
+@pytest.mark.parametrize("first", FIRST_USES)
+def test_n6_any_first_use_decides_the_type_of_text(referee, ours, agree, first):
+    sql = f"SELECT ({first}) IS NULL, c = $1, v = $1, $1 || '|' FROM codes ORDER BY c"
+    for value in ("a ", "a"):
+        assert answers(ours, sql, [value.encode()]) == answers(referee, sql, [value.encode()])
+        agree(f"DEALLOCATE ALL; PREPARE asked AS {sql}; EXECUTE asked ('{value}')")
+
+
 @pytest.mark.parametrize(
     "condition, value",
     [
         ("'a'::name = $1 OR c = $1", "a "),
+        ("""'z'::"char" = $1 OR c = $1""", "ab"),
         ("(SELECT $1) = c OR c = $1", "a "),
         ("array_position(ARRAY[c], $1) = 1 AND v = $1", "a"),
         ("c IN (SELECT $1 UNION SELECT c FROM codes) AND v = $1", "a"),
     ],
 )
-def test_any_first_use_decides_the_type_of_text(agree, condition, value):
+def test_n6_a_first_use_decides_for_the_rest_of_its_condition(agree, condition, value):
     agree(f"PREPARE asked AS SELECT v FROM codes WHERE {condition}; EXECUTE asked ('{value}')")
 
 

@@ -20,7 +20,7 @@ import pytest
 from harness import disks, paths
 from harness.cluster import Cluster, wait_until
 from harness.preload import preloading
-from tests.bugs import on_each_catalog
+from tests.bugs import known_issue, on_each_catalog
 from tests.bugs.test_recovery import RECOVER, back_up, lose_catalog, started
 
 EARLIER = Path(__file__).with_name("made_by_2a11e0a.tar.gz")
@@ -206,19 +206,66 @@ def test_s50_a_backup_from_before_an_upgrade_catches_up_with_later_changes(tmp_p
             as_user(cluster, "ada", "SELECT * FROM v")
 
 
-def test_s50_without_users_each_start_asks_for_a_new_backup_until_there_is_one(tmp_path):
-    def warnings() -> int:
-        cluster.start()
-        cluster.stop()
-        logs = (cluster.folder / "logs").glob("coordinator*")
-        return sum(log.read_text().count("make a new backup") for log in logs)
+@contextlib.contextmanager
+def earlier_without_users(folder):
+    with earlier(folder, "sqlite") as cluster:
+        for file in cluster.catalog, folder / "old.db":
+            with contextlib.closing(sqlite3.connect(file)) as catalog:
+                catalog.executescript("DELETE FROM users; DELETE FROM grants; DELETE FROM secrets")
+        yield cluster
 
+
+def test_ops30_a_password_file_does_not_make_the_only_backup_useless(tmp_path):
+    (password := tmp_path / "password").write_text("admin\n")
+    with earlier_without_users(tmp_path) as cluster:
+        cluster._command += ["--admin-password-file", password]
+        with pytest.raises(RuntimeError, match="a new backup before its first user"):
+            cluster.start()
+        backup = back_up(cluster)
+        cluster.start()
+        as_user(cluster, "admin", "CREATE VIEW later AS SELECT 2")
+        lose_catalog(cluster, backup)
+        assert as_user(cluster, "admin", RECOVER) == []
+        assert as_user(cluster, "admin", "SELECT * FROM later") == [(2,)]
+
+
+@known_issue("a backup has a key that a later restore has replaced", fails_with="lacks its key")
+def test_ops37_a_backup_outlasts_the_recovery_of_one_without_a_key(tmp_path):
+    with earlier_without_users(tmp_path) as cluster:
+        cluster.start()
+        monday = back_up(cluster)
+        lose_catalog(cluster, tmp_path / "old.db")
+        assert as_user(cluster, "root", RECOVER) == []
+        back_up(cluster, "tuesday")
+        as_user(cluster, "root", "CREATE USER root SUPERUSER PASSWORD 'root'")
+        lose_catalog(cluster, monday)
+        assert as_user(cluster, "root", RECOVER) == []
+
+
+def test_s50_so_does_one_without_users_until_a_newer_one_lets_users_be_made(tmp_path):
+    with earlier_without_users(tmp_path) as cluster:
+        cluster.start()
+        as_user(cluster, "root", "CREATE VIEW later AS SELECT 2")
+        lose_catalog(cluster, tmp_path / "old.db")
+        assert as_user(cluster, "root", RECOVER) == []
+        assert as_user(cluster, "root", "SELECT * FROM later") == [(2,)]
+        create = "CREATE USER root SUPERUSER PASSWORD 'root'"
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="a new backup"):
+            as_user(cluster, "root", create)
+        backup = back_up(cluster)
+        as_user(cluster, "root", create)
+        lose_catalog(cluster, backup)
+        assert as_user(cluster, "root", RECOVER) == []
+
+
+def test_s50_so_does_one_whose_cluster_was_given_a_random_key(tmp_path):
     with earlier(tmp_path, "sqlite") as cluster:
-        for table in "users", "grants", "secrets":
-            in_catalog(cluster, f"DELETE FROM {table}")
-        assert [warnings(), warnings()] == [1, 2]
-        back_up(cluster)
-        assert warnings() == 2
+        in_catalog(cluster, "INSERT INTO secrets VALUES ('archive', randomblob(32))")
+        cluster.start()
+        as_user(cluster, "root", "CREATE VIEW later AS SELECT 2")
+        lose_catalog(cluster, tmp_path / "old.db")
+        assert as_user(cluster, "root", RECOVER) == []
+        assert as_user(cluster, "root", "SELECT * FROM later") == [(2,)]
 
 
 @on_each_catalog
@@ -286,3 +333,15 @@ def test_s33_no_layout_changes_under_a_coordinator_that_renews_its_lease(tmp_pat
 
 if __name__ == "__main__":
     make_earlier(sys.argv[1])
+
+
+def test_ops38_a_backup_from_before_the_first_user_reads_a_later_snapshot(tmp_path):
+    """A recovery gives each replica a new snapshot."""
+    with started(tmp_path) as cluster:
+        backup = back_up(cluster)
+        as_user(cluster, "root", "CREATE USER root SUPERUSER PASSWORD 'root'")
+        for n in 1, 2:
+            as_user(cluster, "root", f"CREATE OR REPLACE VIEW v AS SELECT {n}")
+            lose_catalog(cluster, backup)
+            assert as_user(cluster, "root", RECOVER) == []
+            assert as_user(cluster, "root", "SELECT * FROM v") == [(n,)]

@@ -98,3 +98,31 @@ def test_s49_one_zone_is_enough_after_an_upgrade_without_a_worker(tmp_path):
         cluster.restart(cluster.coordinator)
         wait_until(lambda: cluster.active_workers() == 2, "the workers")
         run(cluster, "INSERT INTO t VALUES (2)")
+
+
+@pytest.mark.parametrize("zones", ["aabb", "ab"])
+def test_rec7_a_write_waits_for_a_killed_zone_longer_than_for_a_worker(tmp_path, zones):
+    with (
+        in_zones(tmp_path, zones) as (cluster, _, far),
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        for worker in far:
+            worker.kill()
+        wait_until(lambda: cluster.active_workers() == zones.count("a"), "them to be missed")
+        insert = pool.submit(run, cluster, "INSERT INTO t VALUES (2)")
+        concurrent.futures.wait([insert], timeout=20)
+        for worker in far:
+            cluster.restart(worker)
+        insert.result()
+        assert run(cluster, ROWS) == [(1,), (2,)]
+
+
+def test_ops7_copies_in_one_of_two_zones_count_as_short_until_the_other_is_retired(tmp_path):
+    short = "SELECT files_under_replicated FROM system.tables"
+    held = "SELECT sum(stored_files) FROM system.workers WHERE zone = 'a'"
+    with in_zones(tmp_path, "aab") as (cluster, _, (far,)):
+        far.kill()
+        wait_until(lambda: run(cluster, held) == [(2,)], "the repair")
+        assert run(cluster, short) == [(1,)]
+        run(cluster, f"ALTER WORKER '{far.name}' RETIRE")
+        wait_until(lambda: run(cluster, short) == [(0,)], "one zone to be enough")

@@ -109,6 +109,11 @@ def cut_from_port(node: Node, port: int) -> contextlib.AbstractContextManager:
     return _dropping([f"ct mark {node.group} meta l4proto tcp ct original proto-dst {port} drop"])
 
 
+def port_closed(node: Node) -> contextlib.AbstractContextManager:
+    """Drops all calls to the node. Its own calls go through."""
+    return _dropping([f"tcp dport {_port(node)} drop"])
+
+
 def isolated(node: Node) -> contextlib.AbstractContextManager:
     """Drops all that the node sends or is sent, by clients too."""
     ports = ", ".join(it.rpartition(":")[2] for it in [node.address, *node.doors.values()])

@@ -7,7 +7,8 @@ They are about names and clauses, and not about values: aliases that hide column
 that are read back. Each has one right answer, since whatever picks rows sorts by all columns last.
 
 The rows, and the names and types of the columns, must be PostgreSQL's. Only the zeros at the end
-of a `numeric` may differ, and the order where the statement asks for none.
+of a `numeric` may differ, and the order where the statement asks for none. A chain of joins or
+operators must also give them in the spelling that PostgreSQL prints, which has every bracket.
 """
 
 import argparse
@@ -25,6 +26,7 @@ import psycopg
 
 from harness.cluster import Cluster
 from harness.postgres import Postgres
+from tests.fuzz.groupings import COLUMNS, Groupings
 
 TABLES = """
 CREATE TABLE t (id int NOT NULL, a int, b bigint, c numeric(6,2));
@@ -38,7 +40,6 @@ ROWS = {
     "t": "(VALUES (1, 1, 30::bigint, 1.50), (2, 2, 2, 2), (4, NULL, 5, NULL), (5, 2, NULL, 2.49))",
     "u": "(VALUES (1, 1::bigint, 1), (2, 2, 20), (3, 2, NULL), (4, NULL, 4), (7, 7, 2))",
 }
-COLUMNS = {"t": ["id", "a", "b", "c"], "u": ["id", "a", "b"]}
 NAMES = ["id", "a", "b", "c", "value"]
 #: What two spellings of one value can differ in.
 IDLE = re.compile(r"\b[a-z]\.|::(big)?int|[()]")
@@ -49,6 +50,8 @@ SILENT = ("other rows", "other columns", "accepted")
 FIRST_WIDE_SEED = 1001
 #: From this seed on, one statement in eight is drawn from `Orders`.
 FIRST_ORDER_SEED = 1401
+#: From this seed on, every other statement is drawn from `Groupings`.
+FIRST_GROUPING_SEED = 4001
 #: Ends a statement whose rows must come in PostgreSQL's order, though it asks for none.
 IN_ORDER = "-- in order"
 
@@ -427,7 +430,20 @@ class Orders(Statements):
         return [f"SELECT {self.pick(items)} FROM ({rows}) s {self.pick([IN_ORDER, 'LIMIT 3'])}"]
 
 
+def is_grouping(seed: int) -> bool:
+    return seed >= FIRST_GROUPING_SEED and seed % 4 >= 2
+
+
+def bracketed(referee: psycopg.Connection, query: str, width: int) -> str:
+    names = ", ".join(f"c{at}" for at in range(width))
+    with referee.transaction(force_rollback=True):
+        referee.execute(f"CREATE VIEW printed ({names}) AS {query}")
+        return referee.execute("SELECT pg_get_viewdef('printed')", prepare=False).fetchall()[0][0]
+
+
 def draw(seed: int) -> list[str]:
+    if is_grouping(seed):
+        return Groupings(seed).script()
     if seed >= FIRST_ORDER_SEED and seed % 8 == 0:
         return Orders(seed).script()
     is_wide = seed >= FIRST_WIDE_SEED and seed % 4 != 1
@@ -500,6 +516,14 @@ def fuzz(folder: Path, seeds: range, earlier: Path | None = None) -> Iterator[tu
             script = draw(seed)
             ours, expected = (outcome(connection, script) for connection in both)
             found = verdict(ours, expected)
+            if is_grouping(seed) and expected == "42601" and found == "accepted":
+                # PostgreSQL gives no meaning to a chain such as `a = b = c`.
+                found = "invalid"
+            # It prints an `ESCAPE` as a call of an internal function.
+            elif is_grouping(seed) and found == "same" and "ESCAPE" not in script[0]:
+                script.append(bracketed(both[1], script[0], len(expected.columns)))
+                ours, expected = (outcome(connection, script[1:]) for connection in both)
+                found = verdict(ours, expected)
             if then and found in ("refused", "failed"):
                 found = "regressed" if verdict(outcome(then, script), expected) == "same" else found
             yield found, f"{seed}: {'; '.join(script)}\n  ours {ours}\n  PostgreSQL {expected}"

@@ -1,6 +1,7 @@
 """One S3 server, one Iceberg catalog and one cluster for the tests of each pytest process."""
 
 import contextlib
+import struct
 import uuid
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -10,7 +11,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 
-from harness import iceberg, parquet, paths, s3
+from harness import iceberg, parquet, paths, s3, thrift
 from harness.client import Client
 from harness.cluster import Cluster
 
@@ -88,3 +89,16 @@ def assert_fails(client: Client, sql: str, sqlstate: str, *mentions: str) -> str
 
 def create(name: str, location, kind: str = "PARQUET", clauses: str = "") -> str:
     return f"CREATE EXTERNAL TABLE {name} STORED AS {kind} LOCATION '{location}' {clauses}"
+
+
+def written_by(writer: str, rows: pa.Table, bounds: tuple[bytes, bytes] | None = None) -> bytes:
+    """A file under that writer's name, with these bounds for its first column."""
+    file = parquet.written(rows)
+    at = parquet.footer(file)
+    footer = thrift.decode(file[at.start : at.stop])
+    footer[6] = thrift.BINARY, writer.encode()
+    if bounds:
+        statistics = footer[4][1][1][0][1][1][1][0][3][1][12][1]
+        statistics |= {6: (thrift.BINARY, bounds[0]), 5: (thrift.BINARY, bounds[1])}
+    encoded = thrift.encode(footer)
+    return file[: at.start] + encoded + struct.pack("<I", len(encoded)) + b"PAR1"

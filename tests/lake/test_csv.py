@@ -260,3 +260,128 @@ def test_f48_codes_stay_text(client, name, write, tmp_path, fields):
     write(only="\n".join(["v", *fields]))
     client.execute(create(name, tmp_path, "CSV"))
     assert sorted(client.run(f"SELECT v FROM {name}").rows) == sorted((it,) for it in fields)
+
+
+@pytest.mark.parametrize(
+    ("rows", "columns"),
+    [
+        ("(1, 100), (2, 200)", ""),
+        ("(1, 100), (2, 200)", "(id INT, kg INT)"),
+        ("('AMS', 1.5), ('OSL', 2)", ""),
+        ("('AMS', 7)", ""),
+        ("(NULL, true), (1, false)", ""),
+        ("('AMS', DATE '2026-03-01'), ('OSL', NULL)", ""),
+        ("('01234'), ('05678')", ""),
+        ("('AMS', 'north'), ('OSL', 'north')", ""),
+        ("('AMS', NULL), ('OSL', 2)", "(depot TEXT, kg INT)"),
+        ("('AMS'), ('OSL')", "(depot TEXT)"),
+    ],
+)
+def test_led2_a_first_row_is_not_taken_for_a_header(client, name, tmp_path, rows, columns):
+    client.execute(f"COPY (VALUES {rows}) TO '{tmp_path}/x.csv'")
+    statement = create(f"{name} {columns}", tmp_path, "CSV")
+    assert_fails(client, statement, "22P04", "x.csv", "('header' 'false')")
+    client.execute(f"{statement} OPTIONS ('header' 'false')")
+    assert client.run(f"SELECT count(*) FROM {name}").rows == [(rows.count("("),)]
+
+
+@pytest.mark.parametrize(
+    ("text", "columns", "clauses"),
+    [
+        ("id,2025\n1,5\n", "", ""),
+        (",t\n0,1.5\n", "", ""),
+        ("q1,q22\nyes,no\n", "", ""),
+        ("Depot Name,Town\nAMS,Amsterdam\n", "(depot TEXT, city TEXT)", ""),
+        ("Key,Town\n1,Amsterdam\n", "(id INT, city TEXT)", ""),
+        ("2025,2026\n1,5\n", '("2025" INT, "2026" INT)', ""),
+        ("2025,2026\n1,5\n", "", "OPTIONS ('header' 'true')"),
+    ],
+)
+def test_a_header_that_shows_itself_is_one(client, name, write, tmp_path, text, columns, clauses):
+    write(only=text)
+    client.execute(create(f"{name} {columns}", tmp_path, "CSV", clauses))
+    assert client.run(f"SELECT count(*) FROM {name}").rows == [(1,)]
+
+
+@pytest.mark.parametrize("below", ["", "/scans.csv"])
+def test_lak5_a_folders_mark_hides_no_files(lake, client, name, below):
+    for key, text in [("scans.csv", b""), ("scans.csv/part-0.csv", b"id\n1\n2\n")]:
+        lake.store.client.put_object(Bucket="lake", Key=f"open/{name}/{key}", Body=text)
+    location = f"s3://lake/open/{name}{below}"
+    client.execute(f"{create(name, location, 'CSV')}; CREATE TABLE {name}_s (id INT)")
+    client.execute(f"COPY {name}_s FROM '{location}' (FORMAT csv, HEADER)")
+    for table in (name, f"{name}_s"):
+        assert client.run(f"SELECT count(*) FROM {table}").rows == [(2,)]
+
+
+@pytest.mark.xfail(strict=False, reason="led5: an emptied file is passed over")
+def test_led5_a_file_that_has_lost_even_its_header(client, name, folder):
+    folder("a.csv", b"kg\n1\n")
+    folder("b.csv", b"kg\n10\n")
+    client.execute(f"{create(name, folder.location, 'CSV')}; CREATE TABLE {name}_s (kg INT)")
+    folder("b.csv", b"")
+    load = f"COPY {name}_s FROM '{folder.location}/' (FORMAT csv, HEADER)"
+    for sql in (f"SELECT sum(kg) FROM {name}", load):
+        assert_fails(client, sql, "22P04", "b.csv")
+
+
+@pytest.mark.parametrize("header", ["column_1,column_2\n", ""])
+@pytest.mark.parametrize(
+    ("later", "query", "answer"),
+    [("100", "max(column_2)", 100), ("100", "sum(column_2)", 109), ("x1", "max(column_2)", "x1")],
+)
+@pytest.mark.xfail(strict=False, reason="lak4: the column stays text")
+def test_lak4_a_column_that_was_empty_gets_its_type(
+    client, name, write, tmp_path, header, later, query, answer
+):
+    write(a=f"{header}1,\n")
+    client.execute(create(name, tmp_path, "CSV", f"OPTIONS ('header' '{bool(header)}')"))
+    assert client.run(f"SELECT * FROM {name}").rows == [(1, None)]
+    write(b=f"{header}2,9\n3,{later}\n")
+    assert client.run(f"SELECT {query} FROM {name}").rows == [(answer,)]
+
+
+@pytest.mark.xfail(strict=False, reason="lak4: the column stays text")
+def test_lak4_numbers_beyond_the_survey_are_not_text(client, name, write, tmp_path):
+    start = "pad,toll\n" + f"{'x' * 999},\n" * 1100
+    write(long=f"{start}x,free\n", **{f"f{at}": "pad,toll\nx,\n" for at in range(63)})
+    client.execute(create(f"{name}_words", tmp_path, "CSV"))
+    assert client.run(f"SELECT max(toll) FROM {name}_words").rows == [("free",)]
+    write(long=f"{start}x,9\nx,100\n")
+    client.execute(create(name, tmp_path, "CSV"))
+    assert_fails(client, f"SELECT max(toll) FROM {name}", "22P02", "long.csv", "Declare")
+
+
+@pytest.mark.parametrize("columns", ["*", "id, kg"])
+@pytest.mark.xfail(strict=False, reason="lak10: a new column is passed over")
+def test_lak10_a_new_column_joins_its_table(client, name, folder, columns):
+    folder("a.csv", b"id\n1\n")
+    client.execute(create(name, folder.location, "CSV"))
+    client.execute(create(f"{name}_declared (id INT)", folder.location, "CSV"))
+    folder("b.csv", b"kg,id\n1.5,2\n")
+    assert client.run(f"SELECT {columns} FROM {name} ORDER BY id").rows == [(1, None), (2, 1.5)]
+    assert client.run(f"SELECT * FROM {name}_declared ORDER BY id").rows == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("header", [b"id\n", b""])
+@pytest.mark.xfail(strict=False, reason="lak11: folders of CSV are no columns")
+def test_lak11_folders_become_columns(client, name, folder, header):
+    folder("depot=OSL/_shift=1/a.csv", header + b"1\n")
+    options, columns = f"OPTIONS ('header' '{bool(header)}')", "(depot TEXT, key INT, _shift INT)"
+    client.execute(create(name, folder.location, "CSV", options))
+    client.execute(create(f"{name}_declared {columns}", folder.location, "CSV", options))
+    folder("DEPOT=__HIVE_DEFAULT_PARTITION__/_shift=2/a.csv", header + b"2\n")
+    client.execute(f"CREATE TABLE {name}_s {columns}")
+    client.execute(f"COPY {name}_s FROM '{folder.location}/' (FORMAT csv, HEADER {bool(header)})")
+    assert client.run(f"SELECT * FROM {name} ORDER BY 1").rows == [(1, "OSL", 1), (2, None, 2)]
+    for table in (f"{name}_declared", f"{name}_s"):
+        assert client.run(f"SELECT * FROM {table} ORDER BY 2").rows == [("OSL", 1, 1), (None, 2, 2)]
+
+
+@pytest.mark.xfail(strict=False, reason="lak11: folders of CSV are no columns")
+def test_lak11_a_folders_column_does_not_rename_a_field(client, name, folder):
+    folder("day=7/a.csv", b"id,v\n1,100\n")
+    client.execute(create(f"{name} (id INT, day INT)", folder.location, "CSV"))
+    assert client.run(f"SELECT * FROM {name}").rows == [(1, 7)]
+    client.execute(f"CREATE TABLE {name}_s (id INT, day INT)")
+    assert_fails(client, f"COPY {name}_s FROM '{folder.location}/' (FORMAT csv, HEADER)", "22P04")

@@ -89,3 +89,18 @@ def test_f45_a_removed_name_that_is_used_again_is_not_passed_over(client, name, 
     time.sleep(1.1)
     folder("data.parquet", parquet.written(pa.table({"kg": [3]})))
     assert_fails(client, f"SELECT * FROM {name}", "42809", "data.parquet", "_committed_1")
+
+
+@pytest.mark.xfail(strict=False, reason="f45: a part of a write is seen")
+def test_f45_a_write_counts_once_it_is_committed_in_every_folder(client, name, folder, write):
+    old = write(1, 1, under="day=1/")
+    write.commit(1, old, under="day=1/")
+    client.execute(create(name, folder.location))
+    second = write(2, 3, under="day=2/")
+    write.commit(2, write(2, 2, under="day=1/"), removed=old, under="day=1/")
+    assert weights(client, name) == weights(client, name, "day = 1") == [1]
+    write.commit(2, second, under="day=2/")
+    assert weights(client, name) == [2, 3]
+    write(3, under="day=2/")
+    write.commit(3, [], removed=["vacuumed.parquet"], under="day=1/")
+    assert_fails(client, f"SELECT * FROM {name}", "42809", "_committed_3")

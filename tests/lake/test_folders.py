@@ -88,3 +88,40 @@ def test_no_csv_file_is_skipped_in_silence(client, name, folder):
     assert client.run(f"SELECT count(*) FROM {name}").rows == [(4,)]
     folder("c.csv.xz")
     assert_fails(client, f"SELECT count(*) FROM {name}", "0A000", "c.csv.xz")
+
+
+@pytest.mark.parametrize("folder", ["disk"], indirect=True)
+@pytest.mark.parametrize(
+    ("links", "days"),
+    [
+        ({"latest": "t/day=2"}, [1, 2]),
+        ({"latest.parquet": "t/day=2/a.parquet", "day=2/b.parquet": "t/day=2/a.parquet"}, [1, 2]),
+        ({"day=3": "t/_hidden", "day=4": "outside"}, [1, 2, 3, 4]),
+        ({"day=3": "t/day=2"}, None),
+        ({"day=3": "outside", "day=1/b.parquet": "outside/a.parquet"}, None),
+    ],
+)
+def test_led3_a_link_doubles_no_rows(client, name, folder, tmp_path, links, days):
+    for place in ("t/day=1", "t/day=2", "t/_hidden", "outside"):
+        folder(f"{place}/a.parquet")
+    client.execute(f"{create(name, tmp_path / 't')}; CREATE TABLE {name}_s (id INT, day INT)")
+    for link, target in links.items():
+        (tmp_path / "t" / link).symlink_to(tmp_path / target)
+    load = f"COPY {name}_s FROM '{tmp_path}/t/'"
+    if days is None:
+        for sql in (load, f"SELECT count(*) FROM {name}"):
+            assert_fails(client, sql, "42809", "twice")
+        return
+    client.execute(load)
+    for table in (name, f"{name}_s"):
+        assert client.run(f"SELECT day FROM {table} ORDER BY 1").rows == [(it,) for it in days]
+        assert client.run(f"SELECT id FROM {table} WHERE day IS NULL").rows == []
+
+
+@pytest.mark.parametrize("ending", ["20260301", "1", "cafe"])
+@pytest.mark.xfail(strict=False, reason="lak14: the parts are hidden")
+def test_lak14_somebody_elses_staging_folder_hides_no_part(client, name, folder, ending):
+    for path in ("part-00000.parquet", "z.parquet", f"_staging-{ending}/a.parquet"):
+        folder(path)
+    client.execute(create(name, folder.location))
+    assert client.run(f"SELECT count(*) FROM {name}").rows == [(2,)]

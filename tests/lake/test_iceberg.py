@@ -1,6 +1,8 @@
 """Tables that pyiceberg wrote, read through a REST catalog, against DuckDB on pyiceberg's scan."""
 
 import contextlib
+import datetime
+import struct
 import threading
 import uuid
 
@@ -9,7 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyiceberg.manifest import DataFileContent, Record
-from pyiceberg.table import Table
+from pyiceberg.table import Table, update
 from pyiceberg.transforms import BucketTransform, DayTransform, MonthTransform
 from pyiceberg.types import LongType, StringType
 
@@ -18,7 +20,7 @@ from harness.answers import canonical_rows
 from harness.client import Client
 from tests.fuzz.iceberg import history
 from tests.fuzz.iceberg.by_pyiceberg import PyIceberg
-from tests.lake.conftest import assert_fails, create
+from tests.lake.conftest import assert_fails, create, written_by
 
 
 def parcels(start: int, end: int) -> pa.Table:
@@ -280,3 +282,64 @@ def test_what_is_missing_or_forbidden(lake, cluster, client, name, table):
         lake.catalog.token = iceberg.TOKEN
     assert iceberg.TOKEN not in text + cluster.log_of(cluster.coordinator)
     check(client, table, "SELECT count(*) FROM {t}")
+
+
+def test_sec2_a_required_field_of_a_null_struct_is_null(lake, client, name):
+    place = pa.struct([pa.field("zip", pa.int32(), nullable=False)])
+    places = [None, {"zip": 7}, None, {"zip": 8}]
+    rows = pa.table(
+        {
+            "place": pa.array(places, place),
+            "route": pa.array([[it] for it in places], pa.list_(place)),
+            "sites": pa.array([{"k": it} for it in places], pa.map_(pa.string(), place)),
+        }
+    )
+    lake.catalog.tables.create_table(f"freight.{name}", rows.schema).append(rows)
+    attach(lake, client, name)
+    for field in "(place).zip", "(route[1]).zip", "(sites['k']).zip":
+        assert client.run(f"SELECT count({field}), sum({field}) FROM {name}").rows == [(2, 15)]
+
+
+@pytest.mark.xfail(strict=False, reason="lak6: false bounds skip rows")
+def test_lak6_false_bounds_of_an_added_file_skip_no_row(lake, client, name, tmp_path):
+    rows, bounds = pa.table({"k": [1, 9, 5]}), (struct.pack("<q", 1), struct.pack("<q", 5))
+    (tmp_path / "a.parquet").write_bytes(written_by("fastparquet-python", rows, bounds))
+    table = lake.catalog.tables.create_table(f"freight.{name}", rows.schema, f"file://{tmp_path}/t")
+    table.add_files([f"file://{tmp_path}/a.parquet"])
+    attach(lake, client, name)
+    assert client.run(f"SELECT k FROM {name} WHERE k = 9").rows == [(9,)]
+
+
+@pytest.mark.xfail(strict=False, reason="lak8: the columns can change")
+def test_lak8_repeatable_read_holds_a_table_to_its_columns(client, name, table):
+    query = f"SELECT max(depot) FROM {name}"
+    client.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; {query}")
+    table.update_schema().add_column("note", StringType()).commit()
+    client.execute(query)
+    table.update_schema().delete_column("depot").commit()
+    table.update_schema().rename_column("id", "depot").commit()
+    assert_fails(client, query, "40001")
+
+
+@pytest.mark.parametrize("before", [200, datetime.date(2026, 3, 1)])
+@pytest.mark.xfail(strict=False, reason="lak9: the table is called corrupt")
+def test_lak9_a_table_that_was_replaced_with_another_type(lake, client, name, before):
+    """As Spark's `CREATE OR REPLACE TABLE`: a column keeps its id, and the old schema is kept."""
+    old, new = pa.table({"v": [before]}), pa.table({"v": ["north"]})
+    table = lake.catalog.tables.create_table(f"freight.{name}", old.schema)
+    if isinstance(before, datetime.date):
+        table.update_spec().add_field("v", MonthTransform(), "month").commit()
+        table.update_spec().remove_field("month").commit()
+    table.append(old)
+    first = table.current_snapshot().snapshot_id
+    table.delete()
+    schema = lake.catalog.tables.create_table(f"freight.{name}_new", new.schema).schema()
+    added = update.AddSchemaUpdate(schema=schema.model_copy(update={"schema_id": 1}))
+    table.catalog.commit_table(table, (), (added, update.SetCurrentSchemaUpdate(schema_id=-1)))
+    table.refresh().append(new)
+    # The library holds the schemas in another order each time.
+    for turn in range(8):
+        attach(lake, client, f"{name}_{turn}", name)
+        assert client.run(f"SELECT v FROM {name}_{turn} WHERE v > 'a'").rows == [("north",)]
+    attach(lake, client, name, options=f", 'snapshot' '{first}'")
+    assert client.run(f"SELECT v FROM {name} WHERE v = '{before}'").rows == [(before,)]

@@ -116,3 +116,11 @@ def test_f44_a_folder_that_is_no_column_renames_none(client, name, folder):
     folder("batch=2/a.parquet", written(id=[2], toll=[5]))
     client.execute(f"CREATE TABLE {name} (id INT, toll INT); COPY {name} FROM '{folder.location}/'")
     assert client.run(f"SELECT * FROM {name} ORDER BY 1").rows == [(1, None), (2, 5)]
+
+
+@pytest.mark.parametrize("spelling", ["road_toll ", "\ufeffroad_toll", "Road Toll"])
+def test_f43_blanks_in_a_name_hide_no_values(client, name, folder, spelling):
+    folder("a.parquet", parquet.written(pa.table({"id": [1], "road_toll": [5]})))
+    client.execute(create(name, folder.location))
+    folder("b.parquet", parquet.written(pa.table({"id": [2], spelling: [7]})))
+    assert_fails(client, f"SELECT sum(road_toll) FROM {name}", "42804", f'"{spelling}"')

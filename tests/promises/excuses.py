@@ -125,6 +125,8 @@ class Failure:
             return None
         if self.state == "08007" and (self.it["op"] in CHANGES or self.it["door"] == "export"):
             return "the catalog's answer was lost"
+        if self.state == "25006" and "opened while the server was unavailable" in self.message:
+            return "a driver connected while the catalog's database was away"
         # Each FETCH is a new statement. A login's error has no SQLSTATE in libpq.
         is_running = self.rows and self.it["door"] != "cursor"
         wait = 43 if is_running else 0 if self.own("lose_answers") else 4.5

@@ -146,7 +146,7 @@ STREAM = """SELECT a.id, b.id AS b, repeat(a.pad, 12) FROM scans a FULL JOIN shi
 def test_workers_that_miss_a_pivot_add_no_row_and_lose_none(crowd, order):
     """Of the busy workers, some sleep for 30 s, some are cut off as long, and some are restarted.
 
-    That happens at the first pivot that is seen, and again in mid-stream. The client holds the
+    That happens as soon as workers are busy, and again in mid-stream. The client holds the
     query open until they are back with their old work.
     """
     sql = STREAM + order
@@ -158,10 +158,9 @@ def test_workers_that_miss_a_pivot_add_no_row_and_lose_none(crowd, order):
             connection.execute(f"BEGIN; DECLARE c CURSOR FOR {sql}")
             rows, missed = [], []
             connection.pgconn.send_query(b"MOVE 0 IN c; FETCH 1 FROM c")
-            wait_until(lambda tag=tag: record(crowd, tag).plan_version > 1, "a pivot")
+            wait_until(lambda: sum(map(bool, tasks_of(crowd).values())) >= 6, "busy workers")
             for batch in (None, "FETCH 200000 FROM c"):
-                with struck(crowd, rng) as busy:
-                    version = record(crowd, tag).plan_version
+                with struck(crowd, tag, rng) as (busy, version):
                     if batch:
                         rows += connection.execute(batch).fetchall()
                     else:
@@ -279,21 +278,31 @@ def record(crowd: Crowd, tag: str):
     return crowd.client.records(sql)[0]
 
 
+def tasks_of(crowd: Crowd) -> dict[str, int]:
+    return dict(crowd.client.records("SELECT name, running_tasks FROM system.workers"))
+
+
 @contextlib.contextmanager
-def struck(crowd: Crowd, rng: random.Random) -> Iterator[int]:
-    """Strikes six workers for 30 s, the busy ones first, and yields how many were busy."""
-    cluster = crowd.cluster
-    tasks = dict(crowd.client.records("SELECT name, running_tasks FROM system.workers"))
+def struck(crowd: Crowd, tag: str, rng: random.Random) -> Iterator[tuple[int, int]]:
+    """Strikes six workers for 30 s, the busy ones first.
+
+    Yields how many of them keep a task, and the plan's version when they had stopped.
+    """
+    cluster, tasks = crowd.cluster, tasks_of(crowd)
     chosen = sorted(cluster.workers, key=lambda it: (not tasks[it.name], rng.random()))[:6]
     paused, parted, killed = chosen[0::3], chosen[1::3], chosen[2::3]
     others = [it for it in cluster.nodes if it not in parted]
     faults = contextlib.ExitStack()
-    for worker in paused:
+    # All stop at once. A cut or a restart takes so long that tasks would end and pivots pass.
+    for worker in chosen:
         worker.pause()
         faults.callback(worker.resume)
+    version, tasks = record(crowd, tag).plan_version, tasks_of(crowd)
     faults.enter_context(network.parted(parted, others))
+    for worker in parted:
+        worker.resume()
     for worker in killed:
         cluster.restart(worker)
     with after(PAUSE_SECONDS, faults.close):
-        yield sum(bool(tasks[it.name]) for it in paused + parted)
+        yield sum(bool(tasks[it.name]) for it in paused + parted), version
     crowd.await_all()

@@ -111,6 +111,7 @@ VIEWS = {
         FROM many GROUP BY r""",
     "typed": """AS SELECT n::numeric(6, 2) AS p, x::varchar(1) AS v,
         timestamp '2020-01-01 01:02:03'::timestamp(0) AS ts FROM t""",
+    "subscript": "AS SELECT c.list[1] FROM computed c",
     "of_system": "AS SELECT name, kind FROM system.tables WHERE name = 't'",
 }
 

@@ -1,14 +1,18 @@
 """What a released version stored gives the same answers in this one."""
 
 import contextlib
+import shutil
+import sqlite3
 from pathlib import Path
 
+import psycopg
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, wait_until
 from tests.bugs import on_each_catalog
-from tests.bugs.test_recovery import RECOVER, lose_catalog
+from tests.bugs.test_recovery import RECOVER, lose_catalog, replace_catalog
 from tests.bugs.test_upgrade import move_to_postgres
+from tests.test_catalog_quorum import SOON
 from tests.upgrades import VERSIONS, ask, cluster_in, unpack
 from tests.upgrades.contents import DECLARED_TYPES
 
@@ -59,6 +63,10 @@ def differences(cluster: Cluster, version: str, answers: list) -> dict:
         expected = gist(then)
         if change := CHANGED_SINCE.get(version, {}).get(sql):
             expected = change(expected)
+        if sql == DECLARED_TYPES and version != "0e7f972":
+            # The catalog called a char(n) text.
+            padded = {"of char": "character(1)", "of char(4)": "character(4)"}
+            expected = [[of, padded.get(of, it)] for of, it in expected]
         if gist(now) != expected and expected not in ["0A000", "42601", "XX000"]:
             found[user, sql] = {"then": expected, "now": now.get("message") or gist(now)}
     return found
@@ -79,3 +87,42 @@ def test_a_backup_from_before_the_upgrade_is_enough_to_recover_from(tmp_path, ve
         assert ask(cluster, "root", RECOVER).get("rows") == []
         assert ask(cluster, "root", "SELECT * FROM after_the_upgrade").get("rows") == [["1"]]
         assert differences(cluster, version, answers["questions"]) == {}
+
+
+@pytest.mark.parametrize("version", ["3936fd77"])
+def test_views_that_are_recovered_from_an_earlier_versions_replicas_are_upgraded(tmp_path, version):
+    def views() -> list:
+        with contextlib.closing(sqlite3.connect(cluster.catalog)) as catalog:
+            return sorted(catalog.execute("SELECT name, query, reads FROM views"))
+
+    answers = unpack(version, tmp_path)
+    with contextlib.ExitStack() as stack:
+        stack.push(cluster := cluster_in(tmp_path, catalog="sqlite"))
+        lose_catalog(cluster, tmp_path / "backup.db")
+        upgraded_at_the_start = views()
+        assert ask(cluster, "root", RECOVER).get("rows") == []
+        assert views() == upgraded_at_the_start
+        assert differences(cluster, version, answers["questions"]) == {}
+
+
+def test_ops28_views_are_upgraded_after_a_recovery_that_was_cut_short(tmp_path):
+    unpack("3936fd77", tmp_path)
+    shutil.copytree(tmp_path / "cluster", tmp_path / "before")
+    # This start only gets the nodes' commands. All that it changes is put back.
+    with cluster_in(tmp_path, catalog="sqlite") as cluster:
+        replace_catalog(cluster, tmp_path / "backup.db")
+        for worker in cluster.workers:
+            shutil.rmtree(worker.dir)
+            (tmp_path / "before" / worker.name).rename(worker.dir)
+        cluster.restart(cluster.coordinator, empty_disk=True)
+        cluster.restart(cluster.workers[0])
+
+        def has_recovered() -> bool:
+            with contextlib.suppress(psycopg.OperationalError):
+                assert "error" in ask(cluster, "root", SOON + RECOVER)
+            return "the catalog has been recovered" in cluster.log.read_text()
+
+        wait_until(has_recovered, "the recovery")
+        cluster.restart(cluster.workers[1])
+        wait_until(lambda: "rows" in ask(cluster, "root", "SELECT * FROM computed"), "service")
+        assert ask(cluster, "root", "SELECT * FROM subscript")["rows"] == [["1"]]

@@ -1,7 +1,9 @@
 // Whose console this is. All tabs share one login cookie, and each must notice when that changes,
 // so that nothing which one user typed or was shown stays on the screen for the next.
 
-import { claimDraft, forgetDraft } from "../editor/draft";
+import { claimDraft, forgetDraft, unstoreDraft } from "../editor/draft";
+import { abandonScript } from "../editor/script";
+import { Refusal } from "./client";
 import type { Overview } from "./types";
 
 const otherTabs = new BroadcastChannel("login");
@@ -17,6 +19,14 @@ export async function admit(overview: Overview): Promise<Overview> {
   }
   reload();
   return new Promise(() => {});
+}
+
+export const needsLogin = (error: unknown) => error instanceof Refusal && error.status === 401;
+
+/** Lets the error through that came in the place of an overview. */
+export function refuse(error: unknown): never {
+  if (needsLogin(error)) unstoreDraft();
+  throw error;
 }
 
 export const announceLogin = () => otherTabs.postMessage("in");
@@ -35,11 +45,13 @@ export function followOtherTabs(onLogin: () => void) {
 
 /** The old page would stay on the screen until the new one has loaded. */
 function reload() {
+  abandonScript();
   document.body.replaceChildren();
   window.location.reload();
 }
 
 function leave() {
+  abandonScript();
   forgetDraft();
   window.location.assign("/");
 }

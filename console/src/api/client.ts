@@ -11,8 +11,16 @@ export class Refusal extends Error {
   }
 }
 
-export const problemOf = (error: unknown): Problem =>
-  error instanceof Refusal ? error.problem : { message: "The coordinator cannot be reached." };
+export function problemOf(error: unknown): Problem {
+  if (error instanceof Refusal) return error.problem;
+  const late = error instanceof DOMException && error.name === "TimeoutError";
+  return { message: `The coordinator ${late ? "does not answer" : "cannot be reached"}.` };
+}
+
+/** How long a request waits for its answer, unless it runs a statement that a user asked for. */
+const TIMEOUT_MS = 30_000;
+
+export const timeout = (ms = TIMEOUT_MS) => AbortSignal.timeout(ms);
 
 async function request(path: string, init?: RequestInit): Promise<Response> {
   const response = await fetch(`/api/${path}`, init);
@@ -23,9 +31,10 @@ async function request(path: string, init?: RequestInit): Promise<Response> {
   return response;
 }
 
-export const get = async <T>(path: string): Promise<T> => (await request(path)).json();
+export const get = async <T>(path: string, signal = timeout()): Promise<T> =>
+  (await request(path, { signal })).json();
 
-export const post = (path: string, body: object = {}, signal?: AbortSignal) =>
+export const post = (path: string, body: object = {}, signal: AbortSignal | null = timeout()) =>
   request(path, {
     method: "POST",
     headers: { "content-type": "application/json" },
@@ -33,9 +42,15 @@ export const post = (path: string, body: object = {}, signal?: AbortSignal) =>
     signal,
   });
 
-/** Runs statements in a session of their own. An answer that breaks off is an error. */
-export async function* runScript(sql: string, limit: number, signal?: AbortSignal) {
+/** Runs statements in a session of their own. After a `cancel`, the events still tell the outcome. */
+export async function startScript(sql: string, limit: number, signal: AbortSignal | null) {
   const response = await post("sql", { sql, limit }, signal);
+  const key = JSON.parse(response.headers.get("pivotwell-cancel-key") ?? "[]");
+  return { events: eventsOf(response), cancel: () => post("sql/cancel", key) };
+}
+
+/** An answer that breaks off is an error. */
+async function* eventsOf(response: Response) {
   const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
   let rest = "";
   for (let read = await reader?.read(); read?.value !== undefined; read = await reader?.read()) {
@@ -52,10 +67,10 @@ export async function* runScript(sql: string, limit: number, signal?: AbortSigna
 }
 
 /** The rows of a query on the system tables, as objects. */
-export async function select<T>(sql: string): Promise<T[]> {
+export async function select<T>(sql: string, signal: AbortSignal | null): Promise<T[]> {
   let columns: Column[] = [];
   const rows: Row[] = [];
-  for await (const event of runScript(sql, 100_000)) {
+  for await (const event of (await startScript(sql, 100_000, signal)).events) {
     if (event.event === "columns") columns = event.columns;
     if (event.event === "rows") rows.push(...event.rows);
   }

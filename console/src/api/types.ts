@@ -11,6 +11,8 @@ export interface Overview {
   version: string;
   workers_active: number;
   workers_silent: number;
+  /** The names of those that went without a drain, and are neither back nor retired. */
+  workers_lost: string[];
 }
 
 export type QueryState = "queued" | "running" | "finished" | "failed" | "cancelled";
@@ -187,10 +189,14 @@ export interface Column {
 
 export type Row = (string | null)[];
 
+export type Fate = "saved" | "rolled back" | "unknown";
+
 /** One line of the answer to a script. Each statement ends with `done`, or the script with `error`. */
 export type ScriptEvent =
   | { event: "columns"; columns: Column[]; query: number | null }
   | { event: "rows"; rows: Row[] }
-  | { event: "done"; tag: string; truncated: boolean }
+  | { event: "done"; tag: string; truncated: boolean; changes: boolean }
+  /** What has become of the changes of these statements, which are counted from 0. */
+  | { event: "settled"; statements: number[]; fate: Fate }
   | { event: "error"; problem: Problem }
   | { event: "end" };

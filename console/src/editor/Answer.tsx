@@ -9,7 +9,8 @@ import { Choice } from "../parts/Controls";
 import { ProblemNote } from "../parts/Notes";
 import { Plans } from "../plan/Plans";
 import { Slices, Waiting } from "../queries/Status";
-import type { Script } from "./useScript";
+import { Statements, tally } from "./Statements";
+import { isInDoubt, type Script } from "./script";
 
 export function Answer({ script }: { script: Script }) {
   const { data: detail } = useQueryDetail(script.query);
@@ -44,6 +45,7 @@ export function Answer({ script }: { script: Script }) {
         )}
       </div>
       {script.problem && <ProblemNote problem={script.problem} />}
+      <Statements script={script} />
       {tab === "plan" && detail && <Plans key={script.query} detail={detail} />}
       {tab === "rows" && script.columns && !script.problem && (
         <Grid columns={script.columns} rows={script.rows} />
@@ -52,13 +54,18 @@ export function Answer({ script }: { script: Script }) {
   );
 }
 
-function summary({ running, problem, columns, rows, truncated, tags, seconds }: Script): string {
-  if (running) return "Running…";
-  if (problem) return `Stopped after ${duration(seconds)}`;
-  if (truncated)
-    return `The first ${plural(rows.length, "row")}, in ${duration(seconds)}. There are more.`;
-  const what = columns ? plural(rows.length, "row") : tags.join(", ") || "Nothing";
-  return `${what} in ${duration(seconds)}`;
+function summary(script: Script): string {
+  if (script.running) return script.cancelling ? "Cancelling…" : "Running…";
+  return [ending(script), tally(script.statements)].filter(Boolean).join(". ");
+}
+
+function ending(script: Script): string {
+  const { problem, columns, rows, truncated, statements } = script;
+  const time = duration(script.seconds);
+  if (problem) return `${isInDoubt(script) ? "Outcome unknown" : "Stopped"} after ${time}`;
+  if (truncated) return `The first ${plural(rows.length, "row")}, in ${time}. There are more`;
+  const tags = statements.map(({ tag }) => tag).join(", ");
+  return `${columns ? plural(rows.length, "row") : tags || "Nothing"} in ${time}`;
 }
 
 // biome-ignore-start lint/suspicious/noArrayIndexKey: rows and columns are known by their places
@@ -82,7 +89,7 @@ const Grid = memo(({ columns, rows }: { columns: Column[]; rows: Row[] }) => {
             <tr key={number}>
               {row.map((value, place) => (
                 <td key={place} className={align(place)}>
-                  {value ?? <i className="muted">null</i>}
+                  <div>{value ?? <i className="muted">null</i>}</div>
                 </td>
               ))}
               <td />

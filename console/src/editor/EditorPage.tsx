@@ -1,23 +1,25 @@
 import type { EditorView } from "@codemirror/view";
 import { useEffect, useEffectEvent, useRef, useState } from "react";
+import { cache } from "../api/hooks";
 import { Answer } from "./Answer";
 import { chosenText, createEditor, pointAt, teachSchema } from "./codemirror";
 import { namespaceOf, SchemaTree, useSchema } from "./Schema";
-import { useScript } from "./useScript";
+import { abandonScript, cancelScript, runScript, useScript } from "./script";
 
 const SHORTCUT = navigator.userAgent.includes("Mac") ? "⌘ Enter" : "Ctrl Enter";
 
 export function EditorPage() {
   const host = useRef<HTMLDivElement>(null);
   const [view, setView] = useState<EditorView>();
-  const { script, run, cancel } = useScript();
+  const script = useScript();
   const tables = useSchema();
 
   async function runChosen() {
     if (!view) return;
     const { text, from } = chosenText(view);
     pointAt(view);
-    const problem = await run(text);
+    const problem = await runScript(text);
+    cache.invalidateQueries();
     if (problem?.position) {
       const before = [...text].slice(0, problem.position - 1).join("");
       pointAt(view, { at: from + before.length, message: problem.message });
@@ -55,8 +57,18 @@ export function EditorPage() {
               Run <kbd>{SHORTCUT}</kbd>
             </button>
             {script?.running && (
-              <button type="button" className="danger" onClick={cancel}>
+              <button
+                type="button"
+                className="danger"
+                onClick={cancelScript}
+                disabled={script.cancelling}
+              >
                 Cancel
+              </button>
+            )}
+            {script?.running && script.cancelling && (
+              <button type="button" onClick={abandonScript}>
+                Stop waiting
               </button>
             )}
             <span className="muted">Runs the selection, or everything, in a new session.</span>

@@ -1,7 +1,7 @@
 import type { SQLNamespace } from "@codemirror/lang-sql";
 import { useMemo, useState } from "react";
 import { useSelect } from "../api/hooks";
-import { Search } from "../parts/Controls";
+import { matches, Search } from "../parts/Controls";
 
 const COLUMNS = `
   SELECT table_schema AS schema, table_name AS "table", column_name AS name, data_type AS type,
@@ -46,9 +46,9 @@ export function namespaceOf(tables: Tables): SQLNamespace {
 
 export function SchemaTree(props: { tables: Tables; onChoose: (name: string) => void }) {
   const [search, setSearch] = useState("");
-  const matches = (name: string) => name.toLowerCase().includes(search.toLowerCase());
   const shown = [...props.tables].filter(
-    ([name, columns]) => matches(name) || columns.some((column) => matches(column.name)),
+    ([name, columns]) =>
+      matches(name, search) || columns.some((column) => matches(column.name, search)),
   );
   return (
     <aside className="card schema" aria-label="Schema">

@@ -7,7 +7,7 @@ import { Compartment, Prec } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 import { tags } from "@lezer/highlight";
 import { basicSetup } from "codemirror";
-import { loadDraft, saveDraft } from "./draft";
+import { openDraft, saveDraft } from "./draft";
 
 const language = new Compartment();
 
@@ -44,10 +44,12 @@ export function createEditor(host: HTMLElement, run: () => void): EditorView {
       return true;
     },
   });
+  const draft = openDraft();
   return new EditorView({
     parent,
     root: parent,
-    doc: loadDraft(),
+    ...draft,
+    scrollTo: draft.selection && EditorView.scrollIntoView(draft.selection.head),
     extensions: [
       Prec.highest(runKey),
       basicSetup,

@@ -1,17 +1,70 @@
-// The editor's text. It is kept in the tab, with the login that wrote it, and shown to no other.
+// The editor's text, which is shown only to the login that wrote it.
+//
+// A copy in the tab's storage outlasts a reload. A browser may write that to disk, so it has no
+// passwords, and is there only while the login holds.
+
+import { PostgreSQL } from "@codemirror/lang-sql";
 
 const KEY = "draft";
 const AUTHOR = "draft's author";
 const FIRST = "SELECT name, row_count, analyzed_at\nFROM system.tables\nORDER BY row_count DESC;\n";
 
-export const loadDraft = () => sessionStorage.getItem(KEY) ?? FIRST;
+let draft = sessionStorage.getItem(KEY) ?? FIRST;
+let selection: { anchor: number; head: number } | undefined;
 
-export const saveDraft = (sql: string) => sessionStorage.setItem(KEY, sql);
+/** What a new editor begins with. */
+export function openDraft() {
+  const opened = { doc: draft, selection };
+  selection = undefined;
+  return opened;
+}
 
-export const forgetDraft = () => sessionStorage.removeItem(KEY);
+export function saveDraft(sql: string) {
+  draft = sql;
+  try {
+    sessionStorage.setItem(KEY, withoutPasswords(sql));
+  } catch {
+    // It is over the browser's quota. An older text must not come back in its place.
+    sessionStorage.setItem(KEY, "");
+  }
+}
+
+/** Puts a statement at the end, and has the next editor select it, so that Run runs nothing else. */
+export function addToDraft(sql: string) {
+  // The editor counts a line's end as one character.
+  const statement = sql.replace(/\r\n?/g, "\n").trim();
+  const kept = draft === FIRST ? "" : draft.trimEnd();
+  const gap = kept === "" ? "" : kept.endsWith(";") ? "\n\n" : "\n;\n\n";
+  saveDraft(kept.endsWith(statement) ? kept : kept + gap + statement);
+  selection = { anchor: draft.length, head: draft.length - statement.length };
+}
+
+/** The page still has the text, should its author log in again. */
+export const unstoreDraft = () => sessionStorage.removeItem(KEY);
+
+export function forgetDraft() {
+  [draft, selection] = [FIRST, undefined];
+  unstoreDraft();
+}
 
 /** Deletes the draft, unless it is that of `account`. */
 export function claimDraft(account: string) {
   if (sessionStorage.getItem(AUTHOR) !== account) forgetDraft();
   sessionStorage.setItem(AUTHOR, account);
+  if (sessionStorage.getItem(KEY) === null) saveDraft(draft);
+}
+
+/** What takes a password's place is a syntax error, so that no user gets it as their password. */
+function withoutPasswords(sql: string): string {
+  if (!/password/i.test(sql)) return sql;
+  let [kept, end, follows] = ["", 0, false];
+  PostgreSQL.language.parser.parse(sql).iterate({
+    enter: ({ name, node, from, to }) => {
+      if (node.firstChild || name.endsWith("Comment")) return;
+      // A doubled quote begins another token.
+      if (follows && name === "String") [kept, end] = [`${kept}${sql.slice(end, from)}?`, to];
+      else follows = sql.slice(from, to).toLowerCase() === "password";
+    },
+  });
+  return kept + sql.slice(end);
 }

@@ -25,6 +25,9 @@ export function Choice<T extends string | number>(props: ChoiceProps<T>) {
   );
 }
 
+export const matches = (name: string, search: string) =>
+  name.toLowerCase().includes(search.toLowerCase());
+
 export function Search(props: { what: string; value: string; onChange: (text: string) => void }) {
   return (
     <input

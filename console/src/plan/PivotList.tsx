@@ -1,10 +1,11 @@
-import type { Pivot } from "../api/types";
+import type { Pivot, PlanGraph } from "../api/types";
 import { count, duration, exact, plural } from "../format";
 import { isNoteworthy, Misestimate } from "../parts/Misestimate";
 import { nameOf } from "./pivots";
 
 interface Props {
   pivots: Pivot[];
+  plans: PlanGraph[];
   submittedAt: number;
   /** The versions that are being compared. */
   between?: [number, number];
@@ -12,10 +13,11 @@ interface Props {
 }
 
 /** The adaptation log. Choosing a pivot compares the plans before and after it. */
-export function PivotList({ pivots, submittedAt, between, onChoose }: Props) {
+export function PivotList({ pivots, plans, submittedAt, between, onChoose }: Props) {
   const compared = ({ version }: Pivot) =>
     between !== undefined && Math.min(...between) < version && version <= Math.max(...between);
   if (pivots.length === 0) return null;
+  const withSeparators = countFormatter(plans);
   return (
     <section className="card pivots" aria-label="Pivots">
       <header>
@@ -46,8 +48,18 @@ export function PivotList({ pivots, submittedAt, between, onChoose }: Props) {
   );
 }
 
-const withSeparators = (text: string) =>
-  text.replace(/(?<![\w.])\d{4,}\b/g, (digits) => exact(Number(digits)));
+const LONG_NUMBER = /(?<![\w.])[1-9]\d{3,14}\b/g;
+
+/**
+ * Gives the counts in a reason their separators. Digits that the plans' own words have may be part
+ * of a name, and stay as they are. Without a plan all do.
+ */
+function countFormatter(plans: PlanGraph[]) {
+  const words = plans.flatMap(({ nodes }) => nodes.flatMap((it) => [it.title, it.detail]));
+  const named = new Set(words.join(" ").match(/\d+/g));
+  const format = (digits: string) => (named.has(digits) ? digits : exact(Number(digits)));
+  return (reason: string) => (plans.length > 0 ? reason.replace(LONG_NUMBER, format) : reason);
+}
 
 function Evidence({ pivot }: { pivot: Pivot }) {
   const { estimated_rows: estimated, observed_rows: counted, slices_kept: kept } = pivot;

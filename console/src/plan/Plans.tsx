@@ -48,6 +48,7 @@ export function Plans({ detail: { query, picture: profile, pivots } }: { detail:
     <>
       <PivotList
         pivots={pivots}
+        plans={plans}
         submittedAt={query.submitted_at}
         between={beside && shown && [beside.version, shown.version]}
         onChoose={showPivot}
@@ -76,6 +77,10 @@ export function Plans({ detail: { query, picture: profile, pivots } }: { detail:
             {beside && side(beside, view.left ?? 0, "left", shown)}
             {side(shown, right, "right", beside)}
           </div>
+        ) : query.concealed ? (
+          <Empty title="The plan is hidden by a view">
+            It would tell of rows that you may not read.
+          </Empty>
         ) : isActive(query) ? (
           <Empty title="No plan yet">It appears once the query has been planned.</Empty>
         ) : (

@@ -1,7 +1,7 @@
 import { memo, useDeferredValue, useState } from "react";
 import { Link, useSearchParams } from "wouter";
 import { problemOf } from "../api/client";
-import { isActive, useQueryList } from "../api/hooks";
+import { isActive, useQueryList, useUnlistedQuery } from "../api/hooks";
 import type { Query } from "../api/types";
 import { bytes, count, duration, exact, moment, plural } from "../format";
 import { Choice, Search } from "../parts/Controls";
@@ -23,7 +23,8 @@ export function QueriesPage() {
   const show = parameters.get("show") ?? "all";
   const search = parameters.get("search") ?? "";
   const change = (to: object) => setParameters({ show, search, ...to }, { replace: true });
-  const { data: queries, error } = useQueryList(show, useDeferredValue(search));
+  const { data: list, error } = useQueryList(show, useDeferredValue(search));
+  const queries = list?.queries;
   const inState = (state: string) => queries?.filter((it) => it.state === state).length ?? 0;
   return (
     <main>
@@ -44,7 +45,7 @@ export function QueriesPage() {
       {queries && (
         <div className="card">
           {queries.length > 0 ? (
-            <QueryTable queries={queries} />
+            <QueryTable key={list?.choice} queries={queries} />
           ) : show === "all" && !search ? (
             <Empty title="No queries yet">
               Run one in the <Link href="/editor">editor</Link>, or from any PostgreSQL client.
@@ -64,13 +65,12 @@ export function QueriesPage() {
 function QueryTable({ queries }: { queries: Query[] }) {
   const [held, setHeld] = useState<Query[]>();
   const latest = new Map(queries.map((query) => [query.id, query]));
-  const shown = held?.map((query) => latest.get(query.id) ?? query) ?? queries;
   const newer = held && queries.some((query) => held.every(({ id }) => id !== query.id));
   return (
     <table
       className="queries"
-      onMouseEnter={() => setHeld(queries)}
-      onMouseLeave={() => setHeld(undefined)}
+      onPointerOver={() => setHeld(held ?? queries)}
+      onPointerLeave={() => setHeld(undefined)}
     >
       <thead>
         <tr>
@@ -87,12 +87,18 @@ function QueryTable({ queries }: { queries: Query[] }) {
         </tr>
       </thead>
       <tbody>
-        {shown.map((query) => (
-          <QueryRow key={query.id} query={query} />
+        {(held ?? queries).map((query) => (
+          <CurrentRow key={query.id} held={query} listed={latest.get(query.id)} />
         ))}
       </tbody>
     </table>
   );
+}
+
+/** A query that ends may leave the list while its row is held in place. */
+function CurrentRow({ held, listed }: { held: Query; listed?: Query }) {
+  const { data: unlisted } = useUnlistedQuery(held.id, !listed && isActive(held));
+  return <QueryRow query={listed ?? unlisted ?? held} />;
 }
 
 const QueryRow = memo(({ query }: { query: Query }) => (

@@ -2,7 +2,7 @@ import { useLocation } from "wouter";
 import { problemOf } from "../api/client";
 import { useQueryDetail } from "../api/hooks";
 import type { Query } from "../api/types";
-import { saveDraft } from "../editor/draft";
+import { addToDraft } from "../editor/draft";
 import { bytes, duration, exact, moment } from "../format";
 import { Figures } from "../parts/Controls";
 import { ProblemNote } from "../parts/Notes";
@@ -19,6 +19,7 @@ export function QueryPage({ id }: { id: number }) {
   return (
     <main>
       <Heading query={query} />
+      {error && <ProblemNote problem={problemOf(error)} />}
       {query.error && (
         <ProblemNote problem={{ message: query.error, sqlstate: query.sqlstate ?? undefined }} />
       )}
@@ -46,7 +47,7 @@ export function QueryPage({ id }: { id: number }) {
         />
       </div>
       {!query.concealed && <Plans detail={detail} />}
-      {profile && <Timeline profile={profile} pivots={pivots} />}
+      {profile && <Timeline profile={profile} pivots={pivots} submittedAt={query.submitted_at} />}
       {profile?.breakdown && <Costs breakdown={profile.breakdown} />}
     </main>
   );
@@ -55,7 +56,7 @@ export function QueryPage({ id }: { id: number }) {
 function Heading({ query }: { query: Query }) {
   const [, navigate] = useLocation();
   const edit = () => {
-    saveDraft(query.sql);
+    addToDraft(query.sql);
     navigate("/editor");
   };
   return (

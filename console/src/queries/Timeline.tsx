@@ -1,7 +1,7 @@
 // One band for each stage, so that the chart is as tall for 1,000 workers as for four.
 
 import * as Plot from "@observablehq/plot";
-import { useCallback } from "react";
+import { useCallback, useMemo } from "react";
 import type { AttemptSpan, Fault, Pivot, Profile, StageSpan } from "../api/types";
 import { duration, exact, plural } from "../format";
 import { Chart, TIP } from "../parts/Chart";
@@ -16,9 +16,35 @@ const COLOURS = {
 };
 const MARGINS = { marginLeft: 230, marginRight: 96, marginTop: 26, marginBottom: 28 };
 
-export function Timeline({ profile, pivots }: { profile: Profile; pivots: Pivot[] }) {
-  const { attempts, attempts_in_all, faults, faults_in_all } = profile.timeline;
-  const options = useCallback((width: number) => chart(profile, pivots, width), [profile, pivots]);
+interface Props {
+  profile: Profile;
+  pivots: Pivot[];
+  submittedAt: number;
+}
+
+type Times = ReturnType<typeof sinceSubmission>;
+
+/** A profile counts from when its coordinator began to run the query, and the page from its submission. */
+function sinceSubmission({ profile: { began_at, timeline }, pivots, submittedAt }: Props) {
+  const start = Math.max(began_at - submittedAt, 0) / 1000;
+  const { stages, attempts, faults, seconds } = timeline;
+  return {
+    start,
+    end: start + Math.max(seconds, 0.001),
+    stages: stages.map((it) => ({ ...it, launched: start + it.launched, ended: start + it.ended })),
+    attempts: attempts.map((it) => ({ ...it, began: start + it.began, ended: start + it.ended })),
+    faults: faults.map((it) => ({ ...it, at: start + it.at })),
+    pivots: pivots.map((it) => ({ ...it, at: (it.occurred_at - submittedAt) / 1000 })),
+  };
+}
+
+export function Timeline({ profile, pivots, submittedAt }: Props) {
+  const times = useMemo(
+    () => sinceSubmission({ profile, pivots, submittedAt }),
+    [profile, pivots, submittedAt],
+  );
+  const [{ attempts, faults }, { attempts_in_all, faults_in_all }] = [times, profile.timeline];
+  const options = useCallback((width: number) => chart(times, width), [times]);
   const sampled = attempts.length < attempts_in_all;
   return (
     <section className="card" aria-label="Timeline">
@@ -83,10 +109,10 @@ function pack(attempts: AttemptSpan[], band: number) {
 }
 
 /** Pivots that would overlap share a label. */
-function gather(pivots: Pivot[], beganAt: number, near: number) {
+function gather(pivots: Times["pivots"], near: number) {
   const groups: { at: number; pivots: Pivot[] }[] = [];
   for (const pivot of pivots) {
-    const at = Math.max(pivot.occurred_at - beganAt, 0) / 1000;
+    const { at } = pivot;
     const last = groups.at(-1);
     if (last && at - last.at < near) last.pivots.push(pivot);
     else groups.push({ at, pivots: [pivot] });
@@ -98,7 +124,7 @@ function gather(pivots: Pivot[], beganAt: number, near: number) {
   });
 }
 
-function chart({ timeline, began_at }: Profile, pivots: Pivot[], width: number): Plot.PlotOptions {
+function chart(timeline: Times, width: number): Plot.PlotOptions {
   const firstAttempt = ({ id, launched }: StageSpan) =>
     timeline.attempts.find((attempt) => attempt.stage === id)?.began ?? launched;
   const stages = bandsOf(timeline.stages.toSorted((a, b) => firstAttempt(a) - firstAttempt(b)));
@@ -108,10 +134,10 @@ function chart({ timeline, began_at }: Profile, pivots: Pivot[], width: number):
       band,
     ),
   );
-  const end = Math.max(timeline.seconds, 0.001);
-  const perPixel = end / (width - MARGINS.marginLeft - MARGINS.marginRight);
-  const moments = pivots.map((pivot) => Math.max(pivot.occurred_at - began_at, 0) / 1000);
-  const labels = gather(pivots, began_at, 48 * perPixel);
+  const moments = timeline.pivots.map(({ at }) => at);
+  const [start, end] = [Math.min(timeline.start, ...moments), Math.max(timeline.end, ...moments)];
+  const perPixel = (end - start) / (width - MARGINS.marginLeft - MARGINS.marginRight);
+  const labels = gather(timeline.pivots, 48 * perPixel);
   const band = { y: (_: unknown, place: number) => place };
   const title = (it: AttemptSpan) =>
     `Slice ${it.slice} on ${it.worker}\n${it.outcome}, ${duration(it.ended - it.began)}`;
@@ -119,7 +145,7 @@ function chart({ timeline, began_at }: Profile, pivots: Pivot[], width: number):
     ...MARGINS,
     height:
       MARGINS.marginTop + MARGINS.marginBottom + stages.length * (stages.length > 16 ? 22 : 34),
-    x: { domain: [0, end], tickFormat: duration, ticks: width / 160, grid: true, label: null },
+    x: { domain: [start, end], tickFormat: duration, ticks: width / 160, grid: true, label: null },
     y: { domain: [stages.length - 0.5, -0.5], axis: null },
     marks: [
       Plot.text(stages, {

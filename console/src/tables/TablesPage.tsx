@@ -6,7 +6,7 @@ import { Link } from "wouter";
 import { problemOf, select } from "../api/client";
 import { cache, useOverview, useSelect } from "../api/hooks";
 import { count, exact, moment } from "../format";
-import { Meter, Search } from "../parts/Controls";
+import { Meter, matches, Search } from "../parts/Controls";
 import { isNoteworthy, Misestimate } from "../parts/Misestimate";
 import { Empty, ProblemNote } from "../parts/Notes";
 
@@ -35,7 +35,7 @@ interface Statistics {
 export function TablesPage() {
   const { data: tables, error } = useSelect<Statistics>(STATISTICS, 5000);
   const [search, setSearch] = useState("");
-  const found = tables?.filter((table) => table.name.includes(search));
+  const found = tables?.filter((table) => matches(table.name, search));
   return (
     <main>
       <div className="heading">
@@ -47,6 +47,11 @@ export function TablesPage() {
       </div>
       {error && <ProblemNote problem={problemOf(error)} />}
       {found?.length === 0 && <Empty title="No tables" />}
+      {found && found.length > MOST_LISTED && (
+        <span className="muted" role="status">
+          The first {MOST_LISTED} of {exact(found.length)} tables. A search finds the others.
+        </span>
+      )}
       {found && found.length > 0 && (
         <div className="card">
           <table>
@@ -115,7 +120,7 @@ function TableRow({ table }: { table: Statistics }) {
 
 function AnalyzeButton({ table }: { table: Statistics }) {
   const analyze = useMutation({
-    mutationFn: () => select(`ANALYZE public.${table.name_sql}`),
+    mutationFn: () => select(`ANALYZE public.${table.name_sql}`, null),
     onSuccess: () => cache.invalidateQueries(),
   });
   return (

@@ -1,8 +1,8 @@
 import { useMemo, useState } from "react";
 import { problemOf } from "../api/client";
-import { useSelect } from "../api/hooks";
+import { useOverview, useSelect } from "../api/hooks";
 import { bytes, exact, percent } from "../format";
-import { Choice, Figures, Meter, Search } from "../parts/Controls";
+import { Choice, Figures, Meter, matches, Search } from "../parts/Controls";
 import { Empty, ProblemNote } from "../parts/Notes";
 import { WorkerMap } from "./WorkerMap";
 import { byName, memoryShare, peakShare, slotShare, type Worker } from "./worker";
@@ -21,12 +21,21 @@ type Order = keyof typeof ORDERS;
 export function WorkersPage() {
   const { data, error } = useSelect<Worker>("SELECT * FROM system.workers", 1000);
   const workers = useMemo(() => data?.toSorted(byName), [data]);
+  const lost = useOverview().data?.workers_lost ?? [];
   return (
     <main>
       <div className="heading">
         <h1>Workers</h1>
       </div>
       {error && <ProblemNote problem={problemOf(error)} />}
+      {lost.length > 0 && (
+        <div className="problem" role="status">
+          <strong>Lost: {lost.join(", ")}</strong>
+          <p>
+            Start each again, or run <code>ALTER WORKER 'name' RETIRE</code> if it is gone for good.
+          </p>
+        </div>
+      )}
       {workers?.length === 0 && (
         <Empty title="No worker has joined">
           Start one with <code>pivotwell worker</code>. Queries wait until then.
@@ -34,7 +43,7 @@ export function WorkersPage() {
       )}
       {workers && workers.length > 0 && (
         <>
-          <Totals workers={workers} />
+          <Totals workers={workers} lost={lost.length} />
           {workers.length > FEW && <WorkerMap workers={workers} />}
           <WorkerList workers={workers} />
         </>
@@ -43,7 +52,7 @@ export function WorkersPage() {
   );
 }
 
-function Totals({ workers }: { workers: Worker[] }) {
+function Totals({ workers, lost }: { workers: Worker[]; lost: number }) {
   const active = workers.filter((worker) => worker.state === "active");
   const sum = (of: (worker: Worker) => number) => active.reduce((all, it) => all + of(it), 0);
   const outOf = (part: string, whole: string) => (
@@ -52,7 +61,7 @@ function Totals({ workers }: { workers: Worker[] }) {
     </>
   );
   const figures = {
-    Active: outOf(exact(active.length), exact(workers.length)),
+    Active: outOf(exact(active.length), exact(workers.length + lost)),
     "Tasks running": outOf(
       exact(sum((it) => it.running_tasks)),
       `${exact(sum((it) => it.slots))} slots`,
@@ -71,7 +80,7 @@ function WorkerList({ workers }: { workers: Worker[] }) {
   const [order, setOrder] = useState<Order>(workers.length > MOST_LISTED ? "Memory" : "Name");
   const healthy = (worker: Worker) => Number(worker.state === "active");
   const found = workers
-    .filter((it) => `${it.name} ${it.address} ${it.state}`.includes(search))
+    .filter((it) => matches(`${it.name} ${it.address} ${it.state}`, search))
     .sort((a, b) => healthy(a) - healthy(b) || ORDERS[order](a, b));
   const orders = Object.keys(ORDERS).map((name) => [name, name] as [Order, string]);
   return (

@@ -3,34 +3,49 @@
 //! Both copy every table from one snapshot, so coordinators may run during a backup, and a backup
 //! of either kind of database can be restored into either.
 
+mod draft;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_replication::Origin;
 use ring::digest;
 
-use crate::database::{address, log, postgres, sqlite};
+use crate::database::{address, log, log_chain, postgres, sqlite};
 use crate::history::forget_running_queries;
-use crate::home::uproot;
-use crate::manifests::{REVISION, begin_backup, end_backup};
+use crate::home::{origin_of, uproot, was_found_stale};
+use crate::late_commits::{is_confirmed, request};
+use crate::manifests::{REVISION, begin_backup, check_kept, end_backup, last_backup};
 use crate::ownership::LEASE;
-use crate::replica_records::{BACKUPS_LACK_KEY, make_key};
+use crate::replica_keys::{BACKUPS_LACK_KEY, make_key};
 use crate::{Catalog, Database, Durability, Row, Transaction, Value, migrations, values};
 
 /// SQLite's, and where its header counts the file's pages.
 const PAGE_BYTES: u64 = 4096;
 const PAGES_AT: u64 = 28;
 const PIECE_BYTES: u64 = 1 << 20;
+/// A cluster that has no quorum must be backed up all the same.
+const FOR_A_QUORUM: Duration = Duration::from_secs(10);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
 
 /// Replaces the file `to`, all at once. The files that it names are kept, whatever becomes of their
 /// tables, until two more backups have been made.
-pub fn back_up(location: &str, to: &Path) -> Result<()> {
+///
+/// Says whether the catalog's replicas know of it. Otherwise they are told once a quorum serves again.
+pub fn back_up(location: &str, to: &Path) -> Result<bool> {
+    let to = &plain_file(to).map_err(|cause| unusable(to, &cause))?;
     check_replaceable(to)?;
     if address::is_path(location) {
         check_is_catalog(location.as_ref())?;
+        if is_unopened(location.as_ref()) {
+            return back_up_a_backup(location.as_ref(), to);
+        }
     } else if postgres::is_url(location) && postgres::is_something_else(location)? {
         return Err(Error::new(
             SqlState::NOT_IN_PREREQUISITE_STATE,
@@ -45,20 +60,91 @@ pub fn back_up(location: &str, to: &Path) -> Result<()> {
     // A catalog that has just been upgraded has no key yet, and its replicas will need one.
     let began =
         catalog.write(Durability::Now, |db| make_key(db).and_then(|()| begin_backup(db)))?;
-    let revision = write_backup(&catalog, to, began);
-    catalog.write(Durability::Now, |db| end_backup(db, began, revision.clone().ok()))?;
+    // Before the copy, so that the backup has this commit too, and is current.
+    let is_replicated = await_replicas(&catalog, began);
+    let may_replace = if is_replicated { Ok(()) } else { check_not_stale(&catalog, to) };
+    let revision = may_replace.and_then(|()| write_backup(&catalog, to, began));
+    let synced = File::open(to.parent().unwrap_or(to)).and_then(|folder| folder.sync_all());
+    catalog.write(Durability::Now, |db| {
+        revision.iter().try_for_each(|&revision| check_kept(db, began, revision))?;
+        // Files may go on the strength of this.
+        end_backup(db, began, revision.clone().ok())?.then(|| request(db)).transpose()
+    })?;
+    revision?;
+    synced.map_err(|cause| {
+        unusable(to, &cause).with_detail("The new backup is in place, but may not outlast a crash.")
+    })?;
     let sql = "DELETE FROM counters WHERE name = $1";
-    revision
-        .and_then(|_| {
-            catalog.write(Durability::Now, |db| db.execute(sql, &values![BACKUPS_LACK_KEY]))
-        })
-        .map(drop)
+    catalog.write(Durability::Now, |db| db.execute(sql, &values![BACKUPS_LACK_KEY]))?;
+    Ok(is_replicated)
+}
+
+/// Where `path` leads, if a plain file is there, or nothing. Nothing else can be replaced by renaming.
+fn plain_file(path: &Path) -> io::Result<PathBuf> {
+    match (path.metadata(), path.read_link()) {
+        (Ok(found), _) if found.is_file() => path.canonicalize(),
+        (Ok(_), _) => Err(io::Error::other("it is not a plain file")),
+        (Err(cause), _) if cause.kind() != io::ErrorKind::NotFound => Err(cause),
+        (_, Ok(target)) => plain_file(&path.with_file_name("").join(target)),
+        _ => std::path::absolute(path),
+    }
+}
+
+/// Whether the file has contents, and was never opened as a catalog. Opening a backup would make it one.
+fn is_unopened(path: &Path) -> bool {
+    path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0)
+        && !log::belongs_to_a_catalog(path)
+        && !log::may_have_log(path)
+}
+
+fn back_up_a_backup(from: &Path, to: &Path) -> Result<bool> {
+    if log::real_path(from) == to {
+        return Err(unusable(to, &io::Error::other("it is the file that is backed up")));
+    }
+    let scratch = tempfile::tempdir().map_err(|cause| unusable(from, &cause))?;
+    let own = scratch.path().join("backup.db");
+    copy_file(from, &own)?;
+    let opened = Database::open(&own.to_string_lossy())?;
+    back_up(&opened.place(), to).map(|_| true)
+}
+
+/// Gives a coordinator that runs the time to have a quorum confirm the write of `revision`.
+fn await_replicas(catalog: &Database, revision: u64) -> bool {
+    let began = Instant::now();
+    loop {
+        match catalog.read(|db| Ok((is_confirmed(db, revision)?, running_coordinator(db)?))) {
+            Ok((false, Some(_))) if began.elapsed() < FOR_A_QUORUM => sleep(BETWEEN_LOOKS),
+            found => return found.is_ok_and(|(is_confirmed, _)| is_confirmed),
+        }
+    }
+}
+
+/// A stale catalog may name files that are gone, so its backup must not take a good one's place.
+fn check_not_stale(catalog: &Database, to: &Path) -> Result<()> {
+    let may_be_stale = match origin_of(catalog)? {
+        Origin::Same => catalog.read(was_found_stale)?,
+        Origin::Standby => true,
+        Origin::Copy => catalog.read(running_coordinator)?.is_some(),
+    };
+    if !(may_be_stale && to.exists()) {
+        return Ok(());
+    }
+    let message = format!("the catalog may be stale, so {} is left as it is", to.display());
+    Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+        .with_hint("Run ALTER SYSTEM RECOVER CATALOG first, or back it up to a new file."))
+}
+
+fn running_coordinator(db: &Transaction) -> Result<Option<String>> {
+    let sql =
+        "SELECT name FROM coordinators WHERE gone = 0 AND renewed_at > now_micros() - $1 LIMIT 1";
+    db.value(sql, &values![LEASE])
 }
 
 impl Catalog {
     /// Whether all its backups are from before an upgrade, and could not be recovered from.
     pub fn needs_new_backup(&self) -> Result<bool> {
-        self.database().read(|db| Ok(db.counter(BACKUPS_LACK_KEY)? > 0))
+        let has_users = !self.users()?.is_empty();
+        self.database().read(|db| Ok(has_users && db.counter(BACKUPS_LACK_KEY)? > 0))
     }
 }
 
@@ -98,6 +184,11 @@ fn check_same_cluster(catalog: &Database, to: &Path) -> Result<()> {
 /// `location` must have no tables, views or users, since it could be the only record of them. The user
 /// `admin` does not count, whom any start may make.
 pub fn restore(from: &Path, location: &str) -> Result<()> {
+    if address::is_path(location) && is_unopened(location.as_ref()) {
+        let message = format!("{location} is a backup or some other file, and is not replaced");
+        return Err(Error::new(SqlState::DUPLICATE_FILE, message)
+            .with_hint("--from names the backup, and --catalog a new file."));
+    }
     let scratch = tempfile::tempdir().map_err(|cause| unusable(from, &cause))?;
     // Opening it would bring its layout up to date, and a backup is never changed.
     let own = scratch.path().join("backup.db");
@@ -125,11 +216,9 @@ pub fn restore(from: &Path, location: &str) -> Result<()> {
 /// A coordinator that runs would keep what it has read, such as its users. The lease of one that was
 /// just killed is waited out.
 fn check_unused(catalog: &Database) -> Result<()> {
-    let alive =
-        "SELECT name FROM coordinators WHERE gone = 0 AND renewed_at > now_micros() - $1 LIMIT 1";
-    let running = || catalog.read(|db| db.value::<String>(alive, &values![LEASE]));
+    let running = || catalog.read(running_coordinator);
     if running()?.is_some() {
-        std::thread::sleep(LEASE);
+        sleep(LEASE);
     }
     let Some(name) = running()? else { return Ok(()) };
     let message = format!("the coordinator {name} is using the catalog {}", catalog.place());
@@ -137,7 +226,7 @@ fn check_unused(catalog: &Database) -> Result<()> {
         .with_hint("Stop the cluster first."))
 }
 
-/// `from` may also be a catalog whose coordinator was killed, or still runs.
+/// `from` may also be a catalog whose coordinator was killed, or still runs. Another file's log is left out.
 fn copy_file(from: &Path, to: &Path) -> Result<()> {
     let failed = |cause| unusable(from, &cause);
     let mut private = File::options()
@@ -147,7 +236,7 @@ fn copy_file(from: &Path, to: &Path) -> Result<()> {
         .mode(0o600)
         .open(to)
         .map_err(failed)?;
-    if log::has_commits_in_log(from) {
+    if log::has_commits_in_log(from) && !log_chain::has_foreign_log(from).map_err(failed)? {
         sqlite::copy_with_log(from, to)?;
     } else {
         File::open(from).and_then(|mut it| io::copy(&mut it, &mut private)).map_err(failed)?;
@@ -196,19 +285,17 @@ fn is_undamaged(path: &Path, file: &File) -> io::Result<bool> {
     Ok(seal == seal_of(file, pages_end)?)
 }
 
-/// Returns the revision that it has.
+/// Returns the revision that it has. It has replaced `to` if and only if it succeeds.
 fn write_backup(catalog: &Database, to: &Path, began: u64) -> Result<u64> {
     let failed = |cause| unusable(to, &cause);
-    let to = std::path::absolute(to).map_err(failed)?;
-    let folder = to.parent().unwrap_or(&to);
-    let scratch = tempfile::tempdir_in(folder).map_err(failed)?;
+    let scratch = draft::begin(to, began).map_err(failed)?;
     let draft = scratch.path().join("backup.db");
     let backup = Database::open(&draft.to_string_lossy())?;
     let revision = catalog.read(|source| {
         let revision = source.counter(REVISION)?;
         backup.write(Durability::Now, |target| {
             copy(source, target)?;
-            end_backup(target, began, Some(revision)).map(|()| revision)
+            end_backup(target, began, Some(revision)).map(|_| revision)
         })
     })?;
     // The last connection to close moves the log into the file.
@@ -221,13 +308,11 @@ fn write_backup(catalog: &Database, to: &Path, began: u64) -> Result<u64> {
         let end = file.metadata()?.len();
         file.write_all_at(&seal_of(&file, end)?, end).and_then(|()| file.sync_all())
     };
-    File::options()
-        .read(true)
-        .write(true)
-        .open(&draft)
-        .and_then(seal)
-        .and_then(|()| fs::rename(&draft, &to))
-        .and_then(|()| File::open(folder)?.sync_all())
+    File::options().read(true).write(true).open(&draft).and_then(seal).map_err(failed)?;
+    let last = catalog.read(|db| check_kept(db, began, revision).and_then(|()| last_backup(db)))?;
+    // With this one, two backups will have overtaken those.
+    draft::remove_before(to, last.min(revision), began)
+        .and_then(|()| fs::rename(&draft, to))
         .map_err(failed)?;
     Ok(revision)
 }

@@ -44,7 +44,7 @@ pub struct Written {
 pub(crate) enum Meaning {
     Nothing,
     Table(i64),
-    View(View),
+    View(Arc<View>),
 }
 
 pub(crate) type Revise = Box<dyn Fn(&Table) -> Result<Table> + Send + Sync>;
@@ -83,7 +83,7 @@ pub(crate) enum Edit {
         wanted: bool,
     },
     CreateView {
-        view: View,
+        view: Arc<View>,
         replace: bool,
     },
     DropView {
@@ -91,11 +91,16 @@ pub(crate) enum Edit {
         if_exists: bool,
     },
     Users(UserChange),
+    /// A statement has found nothing to do. Its success rests on earlier commits, which no replica may
+    /// have yet, so it commits and is confirmed like any other.
+    Idle,
     /// A statement that wrote has read this table, as of `revision` or later.
     Read {
         table: Arc<Table>,
         revision: u64,
     },
+    /// The same, of the view of this name, with what the name meant before the statement.
+    ReadView(String, Meaning),
     /// What later edits rest on. With a `revision`, the table must also have gained no rows since.
     Expect {
         name: String,
@@ -144,11 +149,16 @@ impl Edit {
         matches!(
             self,
             Self::Read { .. }
+                | Self::ReadView(..)
                 | Self::Expect { .. }
                 | Self::MostCopies { .. }
                 | Self::Require(_)
                 | Self::KeysChecked { .. }
         )
+    }
+
+    pub fn changes_nothing(&self) -> bool {
+        self.is_premise() || matches!(self, Self::Idle)
     }
 
     /// The name whose table it makes or removes.
@@ -157,6 +167,15 @@ impl Edit {
             Self::CreateTable { table, .. } => Some(&table.definition.name),
             Self::DropTable { name, .. } => Some(name),
             _ => None,
+        }
+    }
+
+    /// The same, of a table or a view.
+    pub fn redefined_name(&self) -> Option<&str> {
+        match self {
+            Self::CreateView { view, .. } => Some(&view.name),
+            Self::DropView { name, .. } => Some(name),
+            _ => self.redefined_table(),
         }
     }
 }
@@ -180,6 +199,15 @@ impl Contents {
     pub(crate) fn meaning(&self, name: &str) -> Meaning {
         let view = || self.views.get(name).cloned().map_or(Meaning::Nothing, Meaning::View);
         self.tables.get(name).map_or_else(view, |table| Meaning::Table(table.id))
+    }
+
+    /// Whether `edit` drops something that is not there, and need not be.
+    pub(crate) fn is_idle(&self, edit: &Edit) -> bool {
+        match edit {
+            Edit::DropTable { name, if_exists: true } => !self.tables.contains_key(name),
+            Edit::DropView { name, if_exists: true } => !self.views.contains_key(name),
+            _ => false,
+        }
     }
 
     /// After an error it may have applied a part.
@@ -253,9 +281,11 @@ impl Contents {
             }
             Edit::Require(premise) => premise(self)?,
             Edit::DropView { .. }
+            | Edit::Idle
             | Edit::Expect { .. }
             | Edit::MostCopies { .. }
             | Edit::Read { .. }
+            | Edit::ReadView(..)
             | Edit::KeysChecked { .. } => {}
         }
         Ok(())

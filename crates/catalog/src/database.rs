@@ -16,6 +16,7 @@
 pub(crate) mod address;
 mod commit_log;
 pub(crate) mod log;
+pub(crate) mod log_chain;
 mod periods;
 mod pool;
 pub(crate) mod postgres;
@@ -24,7 +25,7 @@ mod sqlite_writer;
 mod tls;
 mod value;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -48,6 +49,16 @@ const TIME_TO_CLOSE: Duration = Duration::from_millis(500);
 
 /// The counter of writes that are made only to be waited for.
 pub(crate) const SYNCS: &str = "syncs";
+
+thread_local! {
+    static IS_IN_A_HURRY: Cell<bool> = const { Cell::new(false) };
+}
+
+/// For the thread that renews a lease. From now on it soon gives up a connection that is silent, and
+/// tries a new one. The usual wait for an answer would outlast the lease.
+pub fn hurry_this_thread() {
+    IS_IN_A_HURRY.set(true);
+}
 
 /// When a write reaches the disk. Either way it survives this process once it returns.
 #[derive(Clone, Copy, PartialEq)]
@@ -140,6 +151,9 @@ trait Connection: Send {
     fn run(&self) -> Option<u64> {
         None
     }
+
+    /// Shortens the wait for each answer in this transaction.
+    fn hurry(&mut self) {}
 
     /// Lifts the bounds on this transaction's time.
     fn take_time(&mut self) -> Result<()> {
@@ -274,7 +288,8 @@ impl Database {
     }
 
     /// Like [`Self::write`]. If the answer to its commit is lost, `has_committed` says what became of
-    /// it, before this process writes anything else. So it is in doubt only if the database stays away.
+    /// it, before this process writes anything else. So it is in doubt only if the database stays away,
+    /// or with [`missing_commit`].
     pub(crate) fn write_for_certain<T>(
         &self,
         change: impl Fn(&Transaction) -> Result<T>,
@@ -283,22 +298,28 @@ impl Database {
         let turn = self.take_turn()?;
         let mut made = None;
         repeated(|| {
-            let outcome = self.transact(Access::Serial, |db| change(db).map(|it| made = Some(it)));
+            let mut run = None;
+            let outcome = self.transact(Access::Serial, |db| {
+                change(db).map(|it| (made, run) = (Some(it), db.run()))
+            });
             let (Err(doubt), Some(value)) = (&outcome, &made) else { return Ok(outcome) };
-            if !is_in_doubt(doubt) {
+            if !doubt.is_in_doubt() {
                 return Ok(outcome);
             }
             // It gets the lock only once the other has ended. It writes, so that what it has found
             // is as durable as any commit.
-            let look =
-                |db: &Transaction| db.advance(SYNCS, 1).and_then(|_| has_committed(db, value));
+            let look = |db: &Transaction| {
+                db.advance(SYNCS, 1)?;
+                Ok((has_committed(db, value)?, db.run()))
+            };
             match repeated(|| self.transact(Access::Serial, look)) {
-                Ok(true) => {
+                Ok((true, _)) => {
                     // If this fails, the next statement's refresh sees the change.
                     let _ = self.observe();
                     Ok(Ok(()))
                 }
-                Ok(false) => Err(doubt.clone()),
+                Ok((false, asked)) if asked == run => Err(doubt.clone()),
+                Ok((false, _)) => Ok(Err(missing_commit())),
                 Err(_) => Ok(outcome),
             }
         })??;
@@ -391,6 +412,9 @@ impl Database {
         loop {
             self.check_memory()?;
             let transaction = Transaction::new(self.begin(loan.connection.take(), access)?);
+            if !again && access != Access::Serial && IS_IN_A_HURRY.get() {
+                transaction.connection.borrow_mut().hurry();
+            }
             let outcome = (self.check_commit_log(&transaction, access))
                 .and_then(|()| body(&transaction))
                 .and_then(|value| Ok((value, self.log_commit(&transaction)?)));
@@ -413,6 +437,11 @@ impl Database {
 impl Transaction {
     fn new(connection: Box<dyn Connection>) -> Self {
         Self { connection: RefCell::new(connection), advanced: RefCell::default() }
+    }
+
+    /// See [`Connection::run`].
+    pub(crate) fn run(&self) -> Option<u64> {
+        self.connection.borrow().run()
     }
 
     /// Returns how many rows it changed.
@@ -494,20 +523,24 @@ pub(crate) fn repeated<T>(mut write: impl FnMut() -> Result<T>) -> Result<T> {
     let began = Instant::now();
     let mut outcome = write();
     let mut pause = Duration::ZERO;
-    while outcome.as_ref().is_err_and(is_in_doubt)
+    while outcome.as_ref().is_err_and(Error::is_in_doubt)
         && (pause.is_zero() || began.elapsed() < PATIENCE)
     {
         std::thread::sleep(std::mem::replace(&mut pause, TIME_BETWEEN_TRIES));
         outcome = write();
     }
-    outcome.map_err(|error| match is_in_doubt(&error) {
+    outcome.map_err(|error| match error.is_in_doubt() {
         true => Error { state: SqlState::CANNOT_CONNECT_NOW, detail: None, ..error },
         false => error,
     })
 }
 
-fn is_in_doubt(error: &Error) -> bool {
-    error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN
+/// The server that was sent a commit has been replaced by one that lacks it. Another coordinator may
+/// have passed it on to the replicas. So it has failed only if the catalog is proven current as it is.
+pub fn missing_commit() -> Error {
+    let message = "the catalog's database was replaced during the commit, and lacks it";
+    Error::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message)
+        .with_detail("A recovery of the catalog may bring it back.")
 }
 
 pub(crate) fn unavailable(place: &str, cause: &str) -> Error {

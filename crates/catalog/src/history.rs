@@ -191,6 +191,24 @@ impl Catalog {
         self.0.recorder.record(term, change, done);
     }
 
+    /// `term` only reads, and cannot be taken over. So it goes on also after another coordinator has
+    /// taken this one for dead.
+    pub fn note_read(&self, term: Term) {
+        self.0.recorder.reads.add(term);
+    }
+
+    /// For a term of this process that the roll lacks. Calls `is_over` unless it is a read that goes on.
+    pub fn reopen_or(&self, term: Term, is_over: impl FnOnce() + Send + 'static) {
+        if !self.0.recorder.reads.has(term) {
+            return is_over();
+        }
+        self.record(term, QueryChange::GoesOn, |outcome| {
+            if outcome.is_err_and(|it| it.is_taken_over()) {
+                is_over();
+            }
+        });
+    }
+
     /// The end without an error that was last [recorded](Self::record) has taken too long, and the
     /// client has been given `error`. So the history gets that too.
     pub fn deny_end(&self, term: Term, error: Error) {

@@ -12,21 +12,26 @@ mod contents;
 mod counts;
 mod database;
 pub mod encoding;
+mod giving_up;
 mod history;
 mod home;
+mod late_commits;
 mod lease;
 mod manifests;
 mod migrations;
 mod ownership;
 mod passes;
 mod recorder;
+mod replica_keys;
 mod replica_records;
 mod replica_set;
+mod reset_at_start;
 mod statistics;
 mod tables;
 #[cfg(test)]
 mod testing;
 mod uncommitted;
+mod unreadable;
 mod users;
 mod views;
 
@@ -45,23 +50,24 @@ pub use backup::{back_up, restore};
 pub use contents::{Contents, Written, conflict, is_conflict, keys_conflict};
 pub use counts::{Count, Health};
 pub use database::address::has_password;
-pub use database::{PATIENCE, Period, unproven};
+pub use database::{PATIENCE, Period, hurry_this_thread, missing_commit, unproven};
 pub use database::{SQLITE_WRITER_COMMAND, patiently, serve_as_sqlite_writer};
 pub use history::{
     AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedProfile, Shown,
 };
 pub use manifests::{
-    Change, Checked, ColumnRule, Constraints, Entry, Layout, Manifest, Manifests, Relisting,
+    AsOf, Change, Checked, ColumnRule, Constraints, Entry, Layout, Manifest, Manifests, Relisting,
     Rounding, SignOfLife, disks_changed, is_uncommitted,
 };
 pub use ownership::{Coordinator, DISTINCT_IDS, LEASE, Member, Roll, Unfinished};
+pub use passes::RecordedPasses;
 pub use recorder::QueryChange;
-pub use replica_records::ReplicaRecord;
+pub use replica_records::{ReplicaContents, ReplicaRecord};
 pub use replica_set::RecordedSet;
 pub use statistics::{ColumnStatistics, Statistics};
 pub use tables::{Table, TableDefinition, duplicate_table};
-pub use uncommitted::{Commit, Scope};
-pub use users::{PUBLIC, Readable, User, UserChange, UserOptions, Users};
+pub use uncommitted::{Commit, KeysInDoubt, Scope};
+pub use users::{Author, PUBLIC, Readable, User, UserChange, UserOptions, Users};
 pub use views::{Reads, View, Views};
 
 /// A handle on the catalog. Clones share it. Every call but [`Self::record`] blocks.
@@ -84,6 +90,7 @@ struct Shared {
     is_shared: AtomicBool,
     /// The last that this process has opened.
     epoch: Mutex<EpochId>,
+    reset_at_start: Mutex<Option<reset_at_start::ResetAtStart>>,
 }
 
 impl Catalog {
@@ -106,6 +113,7 @@ impl Catalog {
             member,
             is_shared: AtomicBool::new(false),
             epoch: Mutex::default(),
+            reset_at_start: Mutex::default(),
         });
         Ok(Self(shared, None))
     }

@@ -21,16 +21,19 @@ use pivotwell_protocol::{Bytes, DiskId, Error, FileId, Holder, Result, Rows, Zon
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use self::changes::{Change, Relisting};
+pub use self::changes::{AsOf, Change, Relisting};
 pub(crate) use self::changes::{
     has_more_copies, has_rows_since, mark_dropped, revise_in, save_written,
 };
 pub(crate) use self::disks::check as check_disks;
+pub(crate) use self::disks::note_present;
 pub use self::disks::{Checked, disks_changed};
 pub use self::epochs::SignOfLife;
 pub(crate) use self::epochs::{CommitIds, add_epochs, read_epochs};
 pub use self::kept::is_uncommitted;
-pub(crate) use self::kept::{begin_backup, end_backup};
+pub(crate) use self::kept::{
+    begin_backup, check_kept, close_open_backups, end_backup, last_backup,
+};
 use crate::{Catalog, Row, Transaction, values};
 
 pub(crate) const REVISION: &str = "storage";
@@ -176,6 +179,11 @@ impl Catalog {
         }
         Ok(Arc::clone(&shown))
     }
+
+    /// As they were last read, which may be long ago.
+    pub fn last_manifests(&self) -> Arc<Manifests> {
+        Arc::clone(&self.0.manifests.0.lock())
+    }
 }
 
 fn catch_up(db: &Transaction, old: &Manifests) -> Result<Manifests> {
@@ -197,8 +205,10 @@ fn catch_up(db: &Transaction, old: &Manifests) -> Result<Manifests> {
             &values![id, since],
             read_entry,
         )?);
-        let layout =
-            read_layout(row.get(4)?, &row.get::<bytes::Bytes>(5)?).map_err(Error::internal)?;
+        // Its table is unreadable too then, and its files are still looked after.
+        let copies = row.get(4)?;
+        let layout = read_layout(copies, &row.get::<bytes::Bytes>(5)?)
+            .unwrap_or_else(|_| Layout { copies, ..Layout::default() });
         let (name, dropped, appended) = (row.get(6)?, row.get(3)?, row.get(7)?);
         tables.insert(id, Arc::new(Manifest { name, layout, changed, appended, dropped, entries }));
     }

@@ -39,6 +39,9 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("commit-ids"),
     migration!("catalog-replicas"),
     migration!("first-catalog-replicas"),
+    migration!("unsettled"),
+    migration!("given-up-commits"),
+    migration!("keyless-backups"),
 ];
 
 /// Rises with every change of the layout.

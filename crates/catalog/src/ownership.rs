@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use pivotwell_protocol::{Error, QueryId, Result, SqlState, Term};
+use pivotwell_replication::Origin;
 
 use crate::{Catalog, Durability, Row, values};
 
@@ -62,10 +63,12 @@ pub struct Roll {
 }
 
 impl Roll {
-    /// Whether any query has been taken over, or waits to be.
-    pub fn has_query_in_transit(&self) -> bool {
+    /// Those that have been taken over, or wait to be.
+    pub fn queries_in_transit(&self) -> Vec<QueryId> {
         let alive = |id| self.coordinators.iter().any(|it| it.id == id && it.is_alive());
-        self.queries.iter().any(|it| it.recoverable && (it.term.epoch > 0 || !alive(it.owner)))
+        let is_in_transit =
+            |it: &&Unfinished| it.recoverable && (it.term.epoch > 0 || !alive(it.owner));
+        self.queries.iter().filter(is_in_transit).map(|it| it.term.query).collect()
     }
 }
 
@@ -78,8 +81,11 @@ impl Coordinator {
 impl Catalog {
     /// Makes this process a coordinator, and returns its id. Any earlier one of its name is gone.
     pub fn join(&self, member: Member) -> Result<u64> {
+        // Those that a copy lists work for the original. Any that do not soon renew their leases.
+        let is_copy = self.origin()? == Origin::Copy;
         let id = self.database().write(Durability::Now, |db| {
-            db.execute("UPDATE coordinators SET gone = 1 WHERE name = $1", &values![member.name])?;
+            let sql = "UPDATE coordinators SET gone = 1 WHERE name = $1 OR $2 = 1";
+            db.execute(sql, &values![member.name, is_copy])?;
             db.execute(
                 "DELETE FROM coordinators WHERE renewed_at < now_micros() - $1",
                 &values![FORGOTTEN_AFTER],
@@ -173,6 +179,12 @@ impl Catalog {
         })
     }
 
+    /// The first part of the query's journal, unless the query has ended.
+    pub fn start_of_journal(&self, query: QueryId) -> Result<Option<bytes::Bytes>> {
+        let sql = "SELECT entries FROM journals WHERE query_id = $1 AND part = 0";
+        self.database().read(|db| db.value(sql, &values![query]))
+    }
+
     /// Asks the query's owner, whichever it is, to cancel it. Says whether it was unfinished.
     pub fn request_cancel(&self, query: QueryId) -> Result<bool> {
         let sql =
@@ -189,7 +201,7 @@ impl Catalog {
                 "INSERT INTO cluster SELECT $1 WHERE NOT EXISTS (SELECT 1 FROM cluster)",
                 &values![uuid::Uuid::new_v4().to_string()],
             )?;
-            crate::replica_records::make_key(db)?;
+            crate::replica_keys::make_key(db)?;
             Ok(db.value("SELECT id FROM cluster", &[])?.unwrap_or_default())
         })
     }

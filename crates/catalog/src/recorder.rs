@@ -6,19 +6,25 @@
 //! - While the database is away they wait, and are tried again. That is safe even after a commit
 //!   whose outcome is unknown, because a change that is made twice changes nothing.
 
-use std::collections::{HashMap, HashSet};
+mod reopening;
+pub(crate) mod unsettled;
+
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
-use pivotwell_protocol::{Adaptation, Error, Owner, Result, Save, SqlState, Term, Totals};
+use pivotwell_protocol::{Adaptation, EpochId, Error, Owner, Result, Save, SqlState, Term, Totals};
 
+use self::reopening::Reads;
 use crate::database::Runs;
 use crate::{Database, Durability, QueryState, Transaction, Value, values};
 
 const LARGEST_BATCH: usize = 512;
 const TIME_BETWEEN_TRIES: Duration = Duration::from_millis(100);
+const MOST_OWED: usize = 4096;
+const TIME_BETWEEN_OWED_TRIES: Duration = Duration::from_secs(1);
 
 pub enum QueryChange {
     Begin {
@@ -30,6 +36,14 @@ pub enum QueryChange {
     },
     Queued(bool),
     Save(Save),
+    /// What its latest profile adds up to. A query that another coordinator fails keeps these costs.
+    Spent(Totals),
+    /// Changes nothing, and is fenced like any other.
+    GoesOn,
+    /// It is a write whose transaction has yet to commit, at a coordinator with this epoch.
+    Uncommitted(EpochId),
+    /// Its export may be in place from now on.
+    Publishing,
     /// Its export is in place. So it has finished, also if it was given up while it published.
     Published,
     /// It is a write that has finished, in a transaction that will not commit it. So it has failed.
@@ -54,6 +68,7 @@ type Denials = Arc<Mutex<HashMap<Term, Error>>>;
 
 pub(crate) struct Recorder {
     pending: mpsc::Sender<Pending>,
+    pub reads: Reads,
     denials: Denials,
 }
 
@@ -61,25 +76,45 @@ struct Writer {
     database: Database,
     /// The terms in which a save has failed for good. A later save would leave a gap.
     broken: HashSet<Term>,
+    reads: Reads,
     denials: Denials,
+    /// Refused changes without which a row would go on lying about its effect. They fit in any order.
+    owed: VecDeque<Pending>,
 }
 
 impl Recorder {
     pub fn start(database: Database) -> Result<Self> {
         let (sender, pending) = mpsc::channel();
-        let denials = Denials::default();
-        let mut writer = Writer { database, broken: HashSet::new(), denials: denials.clone() };
+        let (denials, reads) = (Denials::default(), Reads::default());
+        let mut writer = Writer {
+            database,
+            broken: HashSet::new(),
+            owed: VecDeque::new(),
+            reads: reads.clone(),
+            denials: denials.clone(),
+        };
         let write = move || {
-            while let Ok(first) = pending.recv() {
-                let others = pending.try_iter().take(LARGEST_BATCH);
-                writer.write([first].into_iter().chain(others).collect());
+            let mut tried_at = Instant::now();
+            loop {
+                match pending.recv_timeout(TIME_BETWEEN_OWED_TRIES) {
+                    Ok(first) => {
+                        let others = pending.try_iter().take(LARGEST_BATCH);
+                        writer.write([first].into_iter().chain(others).collect());
+                    }
+                    Err(mpsc::RecvTimeoutError::Timeout) => {}
+                    Err(mpsc::RecvTimeoutError::Disconnected) => return,
+                }
+                if tried_at.elapsed() >= TIME_BETWEEN_OWED_TRIES {
+                    writer.write_owed();
+                    tried_at = Instant::now();
+                }
             }
         };
         std::thread::Builder::new()
             .name("recorder".into())
             .spawn(write)
             .map_err(Error::internal)?;
-        Ok(Self { pending: sender, denials })
+        Ok(Self { pending: sender, reads, denials })
     }
 
     pub fn record(
@@ -115,16 +150,7 @@ impl Writer {
             (refused.done)(Err(Error::internal("an earlier part of the query's record was lost")));
         }
         match self.commit(&batch) {
-            Ok(fenced) => batch.into_iter().enumerate().for_each(|(place, pending)| {
-                if matches!(pending.change, QueryChange::End { .. }) {
-                    self.broken.remove(&pending.term);
-                }
-                (pending.done)(if fenced.contains(&place) {
-                    Err(Error::taken_over())
-                } else {
-                    Ok(())
-                });
-            }),
+            Ok(fenced) => self.answer(batch, &fenced),
             // The fault may be one change's, and must not fail the others' queries.
             Err(_) if batch.len() > 1 => batch.into_iter().for_each(|one| self.write(vec![one])),
             Err(error) => batch.into_iter().for_each(|pending| {
@@ -132,9 +158,44 @@ impl Writer {
                 if matches!(pending.change, QueryChange::Save(_)) {
                     self.broken.insert(pending.term);
                 }
-                (pending.done)(Err(error.clone()));
+                self.tell(pending, Err(error.clone()));
             }),
         }
+    }
+
+    fn answer(&mut self, batch: Vec<Pending>, fenced: &HashSet<usize>) {
+        let mut again = Vec::new();
+        for (place, pending) in batch.into_iter().enumerate() {
+            match fenced.contains(&place) {
+                true if self.reads.reopen(&self.database, pending.term) => again.push(pending),
+                true => self.tell(pending, Err(Error::taken_over())),
+                false => self.tell(pending, Ok(())),
+            }
+        }
+        if !again.is_empty() {
+            self.write(again);
+        }
+    }
+
+    fn write_owed(&mut self) {
+        while let Some(pending) = self.owed.pop_front() {
+            if self.commit(std::slice::from_ref(&pending)).is_err() {
+                return self.owed.push_back(pending);
+            }
+        }
+    }
+
+    fn tell(&mut self, pending: Pending, outcome: Result<()>) {
+        if matches!(pending.change, QueryChange::End { .. }) {
+            self.broken.remove(&pending.term);
+            self.reads.remove(pending.term);
+        }
+        let Pending { term, change, at, done } = pending;
+        let is_owed = matches!(change, QueryChange::RolledBack | QueryChange::Published);
+        if is_owed && outcome.is_err() && self.owed.len() < MOST_OWED {
+            self.owed.push_back(Pending { term, change, at, done: Box::new(drop) });
+        }
+        done(outcome);
     }
 
     fn commit(&self, batch: &[Pending]) -> Result<HashSet<usize>> {
@@ -143,14 +204,20 @@ impl Writer {
         };
         let statements = || {
             let denials = (DENY.to_owned(), self.denials.lock().iter().map(denial).collect());
-            statements(batch).into_iter().chain([denials, rollbacks(batch)]).collect()
+            statements(batch)
+                .into_iter()
+                .chain([denials, (SPEND.to_owned(), batch.iter().filter_map(spent).collect())])
+                .chain(unsettled::statements(batch))
+                .collect()
         };
         // No work is done under a plan version that a loss of power could take out of the log,
         // and no client hears of an end that it could take out of the history.
         let is_acted_on = |it: &Pending| match &it.change {
             QueryChange::Save(save) => !save.pivots.is_empty(),
             QueryChange::Published | QueryChange::RolledBack | QueryChange::End { .. } => true,
-            QueryChange::Begin { .. } | QueryChange::Queued(_) => false,
+            QueryChange::Begin { .. } | QueryChange::Queued(_) | QueryChange::Spent(_) => false,
+            QueryChange::GoesOn => false,
+            QueryChange::Uncommitted(_) | QueryChange::Publishing => false,
         };
         let durability =
             if batch.iter().any(is_acted_on) { Durability::Now } else { Durability::Soon };
@@ -168,7 +235,7 @@ fn first_after_its_end(batch: &[Pending]) -> Option<usize> {
     let mut ended = HashSet::new();
     batch.iter().position(|pending| match pending.change {
         QueryChange::End { .. } => !ended.insert(pending.term),
-        QueryChange::RolledBack => false,
+        QueryChange::RolledBack | QueryChange::Spent(_) => false,
         _ => ended.contains(&pending.term),
     })
 }
@@ -220,10 +287,17 @@ pub(crate) const FAIL_OVER: &str = "UPDATE queries SET state = 'failed', sqlstat
         WHERE query_id = $1 AND part = 0 AND timeline IS NOT NULL AND timeline <> timeline()
     )";
 
+/// A save may have brought later costs since the profile was drawn.
+const SPEND: &str = "UPDATE queries SET bytes_shuffled = $3, bytes_broadcast = $4,
+        bytes_spilled = $5, attempts_retried = $6, cpu = $7, cpu_discarded = $8, queued = $9,
+        idle = $10, bytes_scanned = $11, memory_peak = $12, outputs_discarded = $13, detours = $14
+    WHERE query_id = $1 AND epoch = $2 AND finished_at IS NULL AND cpu < $7";
+
 const DENY: &str = "UPDATE queries SET state = 'failed', error = $3, sqlstate = $4
     WHERE query_id = $1 AND epoch = $2 AND state = 'finished'";
 
-const PUBLISH: &str = "UPDATE queries SET state = 'finished', error = NULL, sqlstate = NULL
+const PUBLISH: &str = "UPDATE queries SET state = 'finished', error = NULL, sqlstate = NULL,
+        unsettled = NULL
     WHERE query_id = $1 AND epoch = $2";
 
 const FORGET: &str = "DELETE FROM journals WHERE query_id = $1
@@ -258,19 +332,12 @@ fn statements(batch: &[Pending]) -> [Runs; 9] {
             QueryChange::Published => published.push(values![term.query, term.epoch].into()),
             QueryChange::End { .. } => ended.push(values![term.query].into()),
             QueryChange::Begin { owner, .. } => *owners = vec![values![owner].into()],
-            QueryChange::Queued(_) | QueryChange::RolledBack => {}
+            QueryChange::Queued(_) | QueryChange::RolledBack | QueryChange::Spent(_) => {}
+            QueryChange::GoesOn => {}
+            QueryChange::Uncommitted(_) | QueryChange::Publishing => {}
         }
     }
     statements
-}
-
-/// They come after the ends, which they correct.
-fn rollbacks(batch: &[Pending]) -> Runs {
-    let (message, state) = ("the write was rolled back", SqlState::TRANSACTION_ROLLBACK);
-    let undone = batch.iter().filter(|it| matches!(it.change, QueryChange::RolledBack));
-    let rows =
-        undone.map(|it| values![it.term.query, it.term.epoch, message, state.as_str()].into());
-    (DENY.to_owned(), rows.collect())
 }
 
 /// The places of the changes whose updates found no row.
@@ -279,7 +346,11 @@ fn fenced(batch: &[Pending], changed: &[Vec<u64>]) -> HashSet<usize> {
     let refused = |(_, pending): &(usize, &Pending)| match pending.change {
         QueryChange::Begin { .. } | QueryChange::Published | QueryChange::RolledBack => false,
         QueryChange::End { .. } => ends.next() != Some(&1),
-        QueryChange::Queued(_) | QueryChange::Save(_) => updates.next() != Some(&1),
+        QueryChange::Uncommitted(_) | QueryChange::Spent(_) => false,
+        QueryChange::Queued(_)
+        | QueryChange::Publishing
+        | QueryChange::Save(_)
+        | QueryChange::GoesOn => updates.next() != Some(&1),
     };
     batch.iter().enumerate().filter(refused).map(|(place, _)| place).collect()
 }
@@ -313,8 +384,12 @@ fn update(Pending { term, change, at, .. }: &Pending) -> Option<[Value; 20]> {
         QueryChange::Begin { .. } | QueryChange::Published | QueryChange::RolledBack => {
             return None;
         }
+        QueryChange::Uncommitted(_) | QueryChange::Spent(_) => return None,
         QueryChange::Queued(true) => (Some(QueryState::Queued), None, None, None),
-        QueryChange::Queued(false) => (Some(QueryState::Running), None, None, None),
+        QueryChange::Queued(false) | QueryChange::Publishing => {
+            (Some(QueryState::Running), None, None, None)
+        }
+        QueryChange::GoesOn => (None, None, None, None),
         QueryChange::Save(save) => (None, None, None, Some(&save.totals)),
         QueryChange::End { totals, error } => {
             let state = match error {
@@ -333,7 +408,8 @@ fn update(Pending { term, change, at, .. }: &Pending) -> Option<[Value; 20]> {
         ended_at,
         error.map(|error| &error.message),
         error.map(|error| error.state.as_str()),
-        totals.map(|it| it.plan_version.0),
+        // An end may overtake the save of the last pivots, and then fences it.
+        totals.filter(|_| ended_at.is_none()).map(|it| it.plan_version.0),
         totals.map(|it| it.rows_streamed),
         totals.map(|it| it.bytes_shuffled),
         totals.map(|it| it.bytes_broadcast),
@@ -348,6 +424,27 @@ fn update(Pending { term, change, at, .. }: &Pending) -> Option<[Value; 20]> {
         totals.map(|it| it.costs.outputs_discarded),
         totals.map(|it| it.costs.detours),
     ])
+}
+
+fn spent(Pending { term, change, .. }: &Pending) -> Option<Vec<Value>> {
+    let QueryChange::Spent(totals @ Totals { costs, .. }) = change else { return None };
+    let values = values![
+        term.query,
+        term.epoch,
+        totals.bytes_shuffled,
+        totals.bytes_broadcast,
+        totals.bytes_spilled,
+        totals.attempts_retried,
+        costs.cpu,
+        costs.cpu_discarded,
+        costs.queued,
+        costs.idle,
+        costs.bytes_scanned,
+        costs.memory_peak,
+        costs.outputs_discarded,
+        costs.detours,
+    ];
+    Some(values.into())
 }
 
 fn pivot(term: Term, position: u32, at: DateTime<Utc>, pivot: &Adaptation) -> [Value; 17] {

@@ -5,36 +5,35 @@
 //! brought back like any other change, a commit writes nothing more to the database, and a record
 //! also fits any later moment than the one that it was made for.
 //!
-//! Records are encrypted with a key that only the catalog has, and so each copy and backup of it.
+//! Records are [encrypted](crate::replica_keys).
 //! They leave out the history of queries, and the samples of tables, which decide no answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pivotwell_protocol::{CommitId, EpochId, Error, RecordSpan, ReplicaMark, Result, SqlState};
-use pivotwell_replication::{Epoch, Epochs, LEAP};
-use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use ring::hmac;
+use pivotwell_protocol::{EpochId, Error, RecordSpan, ReplicaMark, Result, SqlState};
+use pivotwell_replication::{Epoch, Epochs, History, LEAP, Standing};
 use serde::{Deserialize, Serialize};
 
 use crate::backup::insert;
+use crate::giving_up::{note_forced, read_history};
 use crate::history::forget_running_queries;
 use crate::manifests::{REVISION, add_epochs, read_epochs};
 use crate::migrations::LAYOUT;
+use crate::replica_keys::Keys;
 use crate::statistics::without_sample;
 use crate::{Catalog, Durability, Row, Transaction, replica_set, values};
 
-const KEY: &str = "archive";
-/// A counter that is there from an upgrade until the next backup.
-pub(crate) const BACKUPS_LACK_KEY: &str = "backups lack the key";
 const LINEAGE: &str = "lineage";
-const RECOVERIES: &str = "recoveries";
+pub(crate) const RECOVERIES: &str = "recoveries";
+const GIVEN_UP: &str = "given_up_commits";
+const LAST_FORCED: &str = "last_forced";
 const COUNTERS: [&str; 4] = [REVISION, "tables", "views", "users"];
 /// Columns of `tables`.
 const SCHEMA: usize = 4;
 const STATISTICS: usize = 6;
 
 /// The small tables, of which a record has all of these rows or none.
-const WHOLE: [(&str, &str, Sent); 9] = [
+const WHOLE: [(&str, &str, Sent); 11] = [
     ("views", "true", Sent::WithViews),
     ("users", "true", Sent::WithUsers),
     ("grants", "true", Sent::WithUsers),
@@ -44,6 +43,8 @@ const WHOLE: [(&str, &str, Sent); 9] = [
     ("disks", "true", Sent::Always),
     ("backups", "true", Sent::Always),
     (replica_set::TABLE, "true", Sent::Always),
+    (GIVEN_UP, "true", Sent::Always),
+    (LAST_FORCED, "true", Sent::Always),
 ];
 
 enum Sent {
@@ -54,10 +55,16 @@ enum Sent {
 
 pub struct ReplicaRecord {
     pub span: RecordSpan,
-    /// The last commit of each epoch that has any in the span.
-    pub commits: Vec<CommitId>,
+    /// Of the catalog, when it was made.
+    pub epochs: Epochs,
     /// Its length, a nonce, and its encrypted changes.
     pub bytes: Vec<u8>,
+}
+
+/// What the records of one replica come to.
+pub struct ReplicaContents {
+    pub history: History,
+    all: Changes,
 }
 
 /// What has changed over a span. Since 0, that is the whole catalog.
@@ -88,33 +95,56 @@ impl Catalog {
     /// The record that brings a replica from `head` up to now. It is a snapshot if no other fits.
     /// Fails if the replica has a commit that this catalog lacks, since it must then stay as it is.
     pub fn replica_record(&self, head: Option<ReplicaMark>) -> Result<ReplicaRecord> {
-        let (key, changes) = self.database().read(|db| Ok((key(db)?, Changes::read(db, head)?)))?;
+        let (keys, changes, epochs) = self.database().read(|db| {
+            let epochs = read_epochs(db)?;
+            Ok((Keys::read(db)?, Changes::read(db, &epochs, head)?, epochs))
+        })?;
         let encoded = postcard::to_stdvec(&changes).map_err(Error::internal)?;
-        let mut sealed = zstd::bulk::compress(&encoded, 1).map_err(Error::internal)?;
-        let nonce: [u8; NONCE_LEN] = rand::random();
-        key.seal_in_place_append_tag(
-            Nonce::assume_unique_for_key(nonce),
-            Aad::empty(),
-            &mut sealed,
-        )
-        .map_err(Error::internal)?;
-        let bytes = [&(sealed.len() as u64).to_le_bytes()[..], &nonce, &sealed].concat();
-        let last_of = |(&epoch, &(revision, _))| CommitId { revision, epoch };
-        let commits = changes.epochs.iter().map(last_of).collect();
-        Ok(ReplicaRecord { span: changes.span, commits, bytes })
+        let packed = zstd::bulk::compress(&encoded, 1).map_err(Error::internal)?;
+        let bytes = keys.seal(packed, changes.span.since == 0)?;
+        Ok(ReplicaRecord { span: changes.span, epochs, bytes })
     }
 
-    /// Becomes what the records of `replica` describe, in one transaction, unless it has their last
-    /// commit already. Says whether it has changed.
-    pub fn recover(&self, mut replica: Vec<u8>) -> Result<bool> {
-        let (key, mut rest) = (self.database().read(key)?, &mut replica[..]);
-        let mut all = open_next(&key, &mut rest).filter(|first| first.span.since == 0);
+    /// `replica` is the bytes of its records.
+    pub fn open_replica(&self, replica: Vec<u8>) -> Result<ReplicaContents> {
+        let (mut keys, mut rest) = (self.database().read(Keys::read)?, &replica[..]);
+        let mut open_next = |rest: &mut &[u8]| {
+            postcard::from_bytes::<Changes>(&zstd::decode_all(&*keys.open_next(rest)?).ok()?).ok()
+        };
+        let mut all = open_next(&mut rest).filter(|first| first.span.since == 0);
         while !rest.is_empty() {
-            all = all.zip(open_next(&key, &mut rest)).and_then(|(all, next)| all.followed_by(next));
+            all = all.zip(open_next(&mut rest)).and_then(|(all, next)| all.followed_by(next));
             all.as_ref().ok_or_else(unreadable)?;
         }
         let all = all.ok_or_else(unreadable)?;
-        let has_changed = self.database().write(Durability::Now, |db| all.save(db))?;
+        Ok(ReplicaContents { history: all.history()?, all })
+    }
+
+    /// Becomes what the replica describes, in one transaction, unless it accounts for all of that
+    /// already. Says whether it has changed.
+    pub fn recover(&self, replica: &ReplicaContents, standing: Standing) -> Result<bool> {
+        let ReplicaContents { history, all } = replica;
+        let has_changed = self.database().write(Durability::Now, |db| {
+            let own = read_history(db)?;
+            if own.covers(history) {
+                return Ok(false);
+            }
+            if !history.may_replace(&own, standing) {
+                return Err(if standing.has_moved && standing.is_upheld {
+                    of_strangers(&own)
+                } else {
+                    parted()
+                });
+            }
+            all.save(db, &own.epochs, &history.epochs)?;
+            let set = history.set_after_recovery(&own, standing);
+            if set != history.set && !set.members.is_empty() {
+                replica_set::save(db, &set)?;
+            }
+            crate::manifests::close_open_backups(db)?;
+            self.repeat_reset(db)?;
+            Ok(true)
+        })?;
         if has_changed {
             self.withdraw_proof();
         }
@@ -128,16 +158,15 @@ impl Catalog {
 }
 
 impl Changes {
-    fn read(db: &Transaction, head: Option<ReplicaMark>) -> Result<Self> {
-        let epochs = read_epochs(db)?;
+    fn read(db: &Transaction, epochs: &Epochs, head: Option<ReplicaMark>) -> Result<Self> {
         let (Some(commit), true) =
-            (epochs.last_commit(), head.is_none_or(|it| epochs.know(it.commit)))
+            (epochs.last_commit(), head.is_none_or(|it| epochs.account_for(it.commit)))
         else {
             return Err(refusal("the replica has a commit that the catalog lacks"));
         };
         // Rows are read whole, so an upgrade begins a lineage too.
         let lineage = db.counter(LINEAGE)?.wrapping_add(LAYOUT);
-        let head = head.filter(|it| it.lineage == lineage);
+        let head = head.filter(|it| it.lineage == lineage && epochs.have(it.commit));
         if head.is_none() {
             db.take_time()?;
         }
@@ -158,9 +187,10 @@ impl Changes {
                 whole.insert(table.to_owned(), rows);
             }
         }
-        let is_news = |it: &Epoch| it.committed > since || it.doubted && head.is_none();
-        let epochs = epochs.0.into_iter().filter(|(_, epoch)| is_news(epoch));
-        let epochs = epochs.map(|(id, it)| (id, (it.committed, it.doubted))).collect();
+        let is_news =
+            |it: &Epoch| it.committed > since || it.given_up > 0 || it.doubted && head.is_none();
+        let epochs = epochs.0.iter().filter(|(_, epoch)| is_news(epoch));
+        let epochs = epochs.map(|(id, it)| (*id, (it.committed, it.doubted))).collect();
         let mark = ReplicaMark { commit, lineage, versions: [version, views, users] };
         let span = RecordSpan { since, mark };
         Ok(Self { span, counters, epochs, tables, stored_tables, stored_files, whole })
@@ -186,22 +216,35 @@ impl Changes {
         Some(self)
     }
 
-    /// They must be since 0. Says whether the database needed them.
-    fn save(&self, db: &Transaction) -> Result<bool> {
-        db.take_time()?;
+    /// They must be since 0.
+    fn history(&self) -> Result<History> {
+        let rows = |table| self.whole.get(table).map_or(&[][..], Vec::as_slice);
         let epoch = |&(committed, doubted)| Epoch { committed, doubted, ..Epoch::default() };
-        let replicated = Epochs(self.epochs.iter().map(|(id, it)| (*id, epoch(it))).collect());
-        let own = read_epochs(db)?;
-        if own.know(self.span.mark.commit) {
-            return Ok(false);
+        let mut epochs = Epochs(self.epochs.iter().map(|(id, it)| (*id, epoch(it))).collect());
+        for row in rows(GIVEN_UP) {
+            epochs.0.entry(EpochId(row.get::<i64>(0)? as u64)).or_default().given_up =
+                row.get(1)?;
         }
-        if own.last_commit().is_some_and(|last| !replicated.know(last)) {
-            return Err(refusal(
-                "the catalog and the replica each have commits that the other lacks",
-            )
-            .with_hint("Restore a backup from before they parted."));
+        // The replica of an earlier version does not say.
+        let forced_at = rows(LAST_FORCED).first().map_or(Ok(u64::MAX), |row| row.get(0))?;
+        Ok(History { epochs, set: replica_set::of_rows(rows(replica_set::TABLE))?, forced_at })
+    }
+
+    /// They must be since 0.
+    fn save(&self, db: &Transaction, own: &Epochs, replicated: &Epochs) -> Result<()> {
+        db.take_time()?;
+        // An epoch that loses commits forgets which of its writes have ended, so their files are set aside.
+        let mut replicated = replicated.clone();
+        for (id, epoch) in own.0.iter().filter(|(_, it)| it.committed > 0) {
+            let kept = replicated.0.entry(*id).or_default();
+            if kept.committed < epoch.committed {
+                kept.doubted = true;
+                db.execute("DELETE FROM epochs WHERE id = $1", &values![id.0 as i64])?;
+            }
         }
         add_epochs(db, &replicated)?;
+        // The replica does not say which have been closed since, and have had their files deleted.
+        db.execute("UPDATE epochs SET closed = 1", &[])?;
         self.save_tables(db)?;
         let files = || self.stored_files.values().flat_map(|files| &files.changed);
         db.execute("DELETE FROM stored_tables WHERE id >= 0", &[])?;
@@ -226,9 +269,12 @@ impl Changes {
         let sql = "UPDATE disks SET changed = $1 WHERE changed = 0 OR $1 - changed <= $2";
         db.execute(sql, &values![db.counter(REVISION)?, LEAP / 2])?;
         replica_set::note_recovery(db, self.whole.contains_key(replica_set::TABLE))?;
+        if !self.whole.contains_key(LAST_FORCED) {
+            note_forced(db)?;
+        }
         db.advance(RECOVERIES, 1)?;
         forget_running_queries(db)?;
-        begin_lineage(db).map(|()| true)
+        begin_lineage(db)
     }
 
     /// A table whose statistics are still the same keeps its sample.
@@ -294,44 +340,6 @@ fn read_manifests(db: &Transaction, since: u64) -> Result<(Keyed<i64>, Files)> {
     Ok((Keyed { changed, left: Some(purged.into_keys().collect()) }, files))
 }
 
-/// Takes the first record off `records`. `None` if it is damaged, or has another key.
-fn open_next(key: &LessSafeKey, records: &mut &mut [u8]) -> Option<Changes> {
-    let length = u64::from_le_bytes((&*records.split_off_mut(..8)?).try_into().ok()?);
-    let nonce = Nonce::try_assume_unique_for_key(records.split_off_mut(..NONCE_LEN)?).ok()?;
-    let sealed = records.split_off_mut(..usize::try_from(length).ok()?)?;
-    let packed = key.open_in_place(nonce, Aad::empty(), sealed).ok()?;
-    postcard::from_bytes(&zstd::decode_all(&*packed).ok()?).ok()
-}
-
-/// Unless the catalog has one.
-///
-/// The backups of a version that kept no replicas have no key. If they have users, they share the
-/// users' secret with the catalog, so a key that is derived from it serves them too.
-pub(crate) fn make_key(db: &Transaction) -> Result<()> {
-    let secret = db.value::<Vec<u8>>("SELECT value FROM secrets WHERE name = 'decoy'", &[])?;
-    let key = match &secret {
-        // The secret is the message. As a key it signs any name that a stranger logs in with.
-        Some(secret) => {
-            hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, KEY.as_bytes()), secret).as_ref().to_vec()
-        }
-        None => rand::random::<[u8; 32]>().to_vec(),
-    };
-    let sql = "INSERT INTO secrets VALUES ($1, $2) ON CONFLICT DO NOTHING";
-    if db.execute(sql, &values![KEY, key])? == 0 {
-        return Ok(());
-    }
-    if secret.is_none() && db.value::<u64>("SELECT count(*) FROM backups", &[])? > Some(0) {
-        db.advance(BACKUPS_LACK_KEY, 1)?;
-    }
-    begin_lineage(db)
-}
-
-fn key(db: &Transaction) -> Result<LessSafeKey> {
-    let key = db.value::<Vec<u8>>("SELECT value FROM secrets WHERE name = $1", &values![KEY])?;
-    let key = UnboundKey::new(&CHACHA20_POLY1305, &key.unwrap_or_default());
-    key.map(LessSafeKey::new).map_err(Error::internal)
-}
-
 /// From now on no record fits a replica from before: each is given a new snapshot.
 pub(crate) fn begin_lineage(db: &Transaction) -> Result<()> {
     let sql = "INSERT INTO counters VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET value = $2";
@@ -340,6 +348,22 @@ pub(crate) fn begin_lineage(db: &Transaction) -> Result<()> {
 
 fn refusal(message: &str) -> Error {
     Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+}
+
+fn parted() -> Error {
+    refusal("the histories of the catalog and the replica have parted, and both are kept").with_hint(
+        "To go on with the catalog's, run ALTER SYSTEM ACCEPT CATALOG, which gives up the replica's. \
+         To go on with the replica's, restore a backup from before they parted, and recover that.",
+    )
+}
+
+fn of_strangers(own: &History) -> Error {
+    let replicas = Vec::from_iter(BTreeSet::from_iter(own.set.workers())).join(", ");
+    parted().with_hint(format!(
+        "None of the catalog's own replicas ({replicas}) is known to have followed the other history, \
+         which may be a backup's trial. If it is, stop its workers and restart the coordinators. If \
+         not, start the catalog's replicas, or empty workers under their names, and try again."
+    ))
 }
 
 fn unreadable() -> Error {

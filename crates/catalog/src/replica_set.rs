@@ -5,7 +5,8 @@ use std::sync::Arc;
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_replication::{Replica, ReplicaSet};
 
-use crate::{Cached, Catalog, Transaction, values};
+use crate::giving_up::note_forced;
+use crate::{Cached, Catalog, Row, Transaction, values};
 
 pub(crate) const TABLE: &str = "catalog_replicas";
 const VERSION: &str = "catalog replicas";
@@ -29,9 +30,22 @@ impl Catalog {
 
     /// Commits `next`. Says whether it has: it does not if the set is no longer the `expected` one.
     pub fn change_replica_set(&self, expected: &RecordedSet, next: &ReplicaSet) -> Result<bool> {
+        self.replace_replica_set(expected, |db| save(db, next))
+    }
+
+    /// The same at an administrator's word, where `expected` has no quorum.
+    pub fn force_replica_set(&self, expected: &RecordedSet, next: &ReplicaSet) -> Result<bool> {
+        self.replace_replica_set(expected, |db| note_forced(db).and_then(|()| save(db, next)))
+    }
+
+    fn replace_replica_set(
+        &self,
+        expected: &RecordedSet,
+        replace: impl Fn(&Transaction) -> Result<()>,
+    ) -> Result<bool> {
         let overtaken = Error::new(SqlState::SERIALIZATION_FAILURE, "the replicas have changed");
         let outcome = self.commit_change(|db| match db.counter(VERSION)? == expected.version {
-            true => save(db, next),
+            true => replace(db),
             false => Err(overtaken.clone()),
         });
         match outcome {
@@ -42,15 +56,20 @@ impl Catalog {
 }
 
 pub(crate) fn load(db: &Transaction) -> Result<RecordedSet> {
+    let set = of_rows(&db.rows("SELECT * FROM catalog_replicas", &[])?)?;
+    Ok(RecordedSet { set, version: db.counter(VERSION)? })
+}
+
+pub(crate) fn of_rows(rows: &[Row]) -> Result<ReplicaSet> {
     let mut set = ReplicaSet::default();
-    for row in db.rows("SELECT worker, zone, is_previous FROM catalog_replicas", &[])? {
-        let list = if row.get(2)? { &mut set.previous } else { &mut set.members };
-        list.push(Replica { worker: row.get(0)?, zone: row.get(1)? });
+    for row in rows {
+        let list = if row.get(1)? { &mut set.previous } else { &mut set.members };
+        list.push(Replica { worker: row.get(0)?, zone: row.get(2)? });
     }
     // The database may collate names differently.
     set.members.sort();
     set.previous.sort();
-    Ok(RecordedSet { set, version: db.counter(VERSION)? })
+    Ok(set)
 }
 
 pub(crate) fn save(db: &Transaction, set: &ReplicaSet) -> Result<()> {

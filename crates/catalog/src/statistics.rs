@@ -85,11 +85,12 @@ impl Statistics {
     }
 }
 
-/// Of encoded statistics. The sample is by far their largest part.
+/// Of encoded statistics. The sample is by far their largest part. Nothing is left of damaged ones.
 pub(crate) fn without_sample(encoded: &[u8]) -> Result<Vec<u8>, Error> {
     // It is also their last.
-    let ((rows, bytes, columns), _) =
-        postcard::take_from_bytes(encoded).map_err(Error::internal)?;
+    let Ok(((rows, bytes, columns), _)) = postcard::take_from_bytes(encoded) else {
+        return Ok(Vec::new());
+    };
     postcard::to_stdvec(&Stored { rows, bytes, columns, sample: None }).map_err(Error::internal)
 }
 

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::contents::Edit;
 use crate::database::repeated;
 use crate::manifests::{REVISION, mark_dropped};
-use crate::statistics::{decode_schema, encode_schema};
+use crate::statistics::decode_schema;
+use crate::unreadable::{encode_checked, stand_in};
 use crate::{Catalog, Database, Durability, Row, Statistics, Transaction, column_types, values};
 
 /// The counter that every change to a table advances. It also gives out their ids.
@@ -136,16 +137,15 @@ impl Catalog {
         definition: TableDefinition,
         statistics: Statistics,
     ) -> Result<Arc<Table>> {
+        encode_checked(&definition.name, &definition.schema)?;
         let id = repeated(|| self.database().write(Durability::Soon, |db| db.advance(VERSION, 1)))?;
         Ok(Arc::new(Table { id: id as i64, definition, statistics, analyzed_at: None }))
     }
 
     /// Drops all of the tables or none. A missing one is an error, unless `if_exists`.
     pub fn drop_tables(&self, names: &[String], if_exists: bool) -> Result<()> {
-        self.refresh()?;
         let names = BTreeSet::from_iter(names).into_iter();
-        let names = names.filter(|name| !if_exists || self.table(name).is_some());
-        self.edit(Vec::from_iter(names.map(|it| Edit::DropTable { name: it.clone(), if_exists })))
+        self.edit(names.map(|name| Edit::DropTable { name: name.clone(), if_exists }))
     }
 
     /// Stores what `ANALYZE` has just found, and the time.
@@ -192,7 +192,10 @@ impl Catalog {
     ) -> Result<()> {
         let known = table.definition.clone();
         let revise = move |now: &Table| match now.definition == known {
-            true => Ok(revise(now)),
+            true => {
+                let revised = revise(now);
+                encode_checked(&known.name, &revised.definition.schema).map(|_| revised)
+            }
             false => Err(replaced(&known.name)),
         };
         self.edit([Edit::Revise { table: table.clone(), revise: Box::new(revise) }])
@@ -219,7 +222,8 @@ pub(crate) fn save(db: &Transaction, before: &Arc<ByName>, after: &Arc<ByName>) 
         let TableDefinition { name, location, schema, declared, format } = &table.definition;
         let format = postcard::to_stdvec(format).map_err(Error::internal)?;
         let statistics = table.statistics.encode().map_err(Error::internal)?;
-        let (id, schema, analyzed_at) = (table.id, encode_schema(schema)?, table.analyzed_at);
+        let (id, schema, analyzed_at) =
+            (table.id, encode_checked(name, schema)?, table.analyzed_at);
         Ok(values![id, version, name, location, schema, declared, statistics, analyzed_at, format])
     });
     let sql = "INSERT INTO tables
@@ -255,27 +259,33 @@ fn select(db: &Transaction, condition: &str, parameters: &[crate::Value]) -> Res
 }
 
 fn read_table(row: &Row) -> Result<Table> {
+    let (name, location): (String, String) = (row.get(1)?, row.get(2)?);
+    let (schema, format) = read_columns_and_format(row, location.is_empty())
+        .unwrap_or_else(|cause| (stand_in(&name, &cause), Format::default()));
+    // No answer rests on them, so a table can do without.
+    let width = schema.fields().len();
+    let statistics =
+        Statistics::decode(&row.get::<Vec<u8>>(5)?).ok().filter(|it| it.columns.len() <= width);
+    let unknown = || Statistics { columns: vec![Default::default(); width], ..Default::default() };
+    Ok(Table {
+        id: row.get(0)?,
+        definition: TableDefinition { name, schema, location, declared: row.get(4)?, format },
+        statistics: statistics.unwrap_or_else(unknown),
+        analyzed_at: row.get(6)?,
+    })
+}
+
+fn read_columns_and_format(row: &Row, is_stored: bool) -> Result<(SchemaRef, Format)> {
     // An older row ends before the fields that were added since, and zeros decode as their defaults.
     let padded = row.get::<Option<Vec<u8>>>(7)?.map(|bytes| [&bytes[..], &[0; 8]].concat());
     let format = padded.map(|bytes| postcard::from_bytes(&bytes));
-    let (location, schema) = (row.get::<String>(2)?, decode_schema(&row.get::<Vec<u8>>(3)?)?);
+    let schema = decode_schema(&row.get::<Vec<u8>>(3)?)?;
     let layout = row.get::<Option<Vec<u8>>>(8)?.map(|it| crate::manifests::read_layout(0, &it));
     let layout = layout.transpose().map_err(Error::internal)?.unwrap_or_default();
-    Ok(Table {
-        id: row.get(0)?,
-        definition: TableDefinition {
-            name: row.get(1)?,
-            schema: column_types::upgraded(
-                schema,
-                location.is_empty().then_some(&layout.constraints),
-            ),
-            location,
-            declared: row.get(4)?,
-            format: format.transpose().map_err(Error::internal)?.unwrap_or_default(),
-        },
-        statistics: Statistics::decode(&row.get::<Vec<u8>>(5)?).map_err(Error::internal)?,
-        analyzed_at: row.get(6)?,
-    })
+    Ok((
+        column_types::upgraded(schema, is_stored.then_some(&layout.constraints)),
+        format.transpose().map_err(Error::internal)?.unwrap_or_default(),
+    ))
 }
 
 #[cfg(test)]

@@ -4,31 +4,39 @@
 //! handle is dropped or its process dies. Its commit is one transaction of the database, which first
 //! checks what the edits rest on:
 //!
+//! - Its author still has the right to make them.
 //! - Each name that it changes still stands for what the transaction saw.
 //! - A table that it drops or replaces has gained no rows since then, or since a write of the
 //!   transaction read it. Otherwise confirmed rows would go that it never saw.
 //! - A table that it replaces without naming `copies` has no more of them than the new one.
 //! - A table with keys has gained no rows since they were checked.
 
+mod keys;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{Error, Result, Term, WriteId, WrittenFile};
+use pivotwell_protocol::{Error, QueryId, Result, Term, WriteId, WrittenFile};
 
-use crate::contents::{
-    Contents, Edit, Meaning, Written, conflict, conflict_for, is_conflict, keys_conflict,
-};
+pub use self::keys::KeysInDoubt;
+use crate::contents::{Contents, Edit, Meaning, Written, conflict, conflict_for, is_conflict};
 use crate::manifests::{
     Checked, check_disks, has_more_copies, has_rows_since, revise_in, save_written,
 };
-use crate::{Catalog, Table, Transaction};
+use crate::{Author, Catalog, Table, Transaction};
 
 pub(crate) struct Uncommitted {
     scope: Scope,
     edits: Vec<Edit>,
     /// What had committed when it last looked, and that with the edits. `None` while it has none.
     shown: Option<(Contents, Contents)>,
+    /// How often the catalog had been recovered when it began.
+    recoveries: u64,
+    /// What it holds its [turns](keys) as, once it has asked for one.
+    turn: Option<String>,
+    /// Its writes whose rows in the history wait for its commit.
+    unsettled: Vec<QueryId>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -43,6 +51,8 @@ pub enum Scope {
 /// What only a commit's caller knows.
 #[derive(Default)]
 pub struct Commit {
+    /// `None` for the engine's own.
+    pub author: Option<Author>,
     /// Those that made its files. Their epoch must still be open, and their disks unchanged.
     pub writes: Vec<Checked>,
     /// Of the query whose end this commit is.
@@ -80,15 +90,17 @@ impl Uncommitted {
 
     /// What `edit` rests on, if it is made now, at `revision`.
     fn premises(&self, edit: &Edit, now: &Contents, revision: u64) -> Vec<Edit> {
-        if let Some(name) = edit.redefined_table() {
-            let since = self.edits.iter().rev().take_while(|it| it.redefined_table() != Some(name));
+        let rests_on_now = self.scope == Scope::Several && !now.is_idle(edit);
+        if let Some(name) = edit.redefined_name() {
+            let since = self.edits.iter().rev().take_while(|it| it.redefined_name() != Some(name));
             let reads = since.filter_map(|it| match it {
                 Edit::Read { table, revision } if table.definition.name == name => {
                     Some((Meaning::Table(table.id), *revision))
                 }
+                Edit::ReadView(view, meaning) if view == name => Some((meaning.clone(), revision)),
                 _ => None,
             });
-            let seen = (self.scope == Scope::Several).then(|| (now.meaning(name), revision));
+            let seen = rests_on_now.then(|| (now.meaning(name), revision));
             let expect = |(meaning, revision)| Edit::Expect {
                 name: name.to_owned(),
                 meaning,
@@ -97,8 +109,7 @@ impl Uncommitted {
             return reads.last().or(seen).map(expect).into_iter().collect();
         }
         let names = match edit {
-            _ if self.scope != Scope::Several => &[][..],
-            Edit::DropView { name, .. } => std::slice::from_ref(name),
+            _ if !rests_on_now => &[][..],
             Edit::Users(change) => change.granted_relations(),
             _ => &[],
         };
@@ -112,27 +123,15 @@ impl Uncommitted {
 
     /// Fails if a table has gained rows that the edits rest on its not having.
     fn check_rows(&self, db: &Transaction, after: &Contents) -> Result<()> {
-        let mut checked = BTreeMap::new();
         for edit in &self.edits {
-            match edit {
-                Edit::Expect { name, meaning: Meaning::Table(id), revision: Some(revision) }
-                    if has_rows_since(db, *id, *revision)? =>
-                {
-                    return Err(conflict(name));
-                }
-                // The first check is the oldest.
-                Edit::KeysChecked { table, revision } if after.written.contains_key(&table.id) => {
-                    checked.entry(table.id).or_insert(*revision);
-                }
-                _ => {}
+            if let Edit::Expect { name, meaning: Meaning::Table(id), revision: Some(revision) } =
+                edit
+                && has_rows_since(db, *id, *revision)?
+            {
+                return Err(conflict(name));
             }
         }
-        for (table, revision) in checked {
-            if has_rows_since(db, table, revision)? {
-                return Err(keys_conflict());
-            }
-        }
-        Ok(())
+        self.check_keys(db, after)
     }
 
     /// Fails if a table has been given more copies since a replacement of it was planned.
@@ -154,7 +153,15 @@ impl Uncommitted {
 impl Catalog {
     /// A handle whose changes wait for [`Self::commit`]. Its clones share them.
     pub fn begin(&self, scope: Scope) -> Self {
-        let uncommitted = Uncommitted { scope, edits: Vec::new(), shown: None };
+        let recoveries = self.recoveries();
+        let uncommitted = Uncommitted {
+            scope,
+            edits: Vec::new(),
+            shown: None,
+            recoveries,
+            turn: None,
+            unsettled: Vec::new(),
+        };
         Self(self.0.clone(), Some(Arc::new(Mutex::new(uncommitted))))
     }
 
@@ -207,7 +214,10 @@ impl Catalog {
         uncommitted.rebase(committed)?;
         let Some((base, mut now)) = uncommitted.shown.take() else { return Ok(()) };
         let applied = edits.into_iter().try_for_each(|edit| {
-            for edit in uncommitted.premises(&edit, &now, revision).into_iter().chain([edit]) {
+            let premises = uncommitted.premises(&edit, &now, revision);
+            // It must not drop what another transaction gives that name later.
+            let edit = if now.is_idle(&edit) { Edit::Idle } else { edit };
+            for edit in premises.into_iter().chain([edit]) {
                 now.apply(&edit)?;
                 uncommitted.edits.push(edit);
             }
@@ -230,13 +240,28 @@ impl Catalog {
         self.1.as_ref().is_some_and(|it| !it.lock().edits.iter().all(Edit::is_premise))
     }
 
-    /// Whether all of its changes only lock users out.
+    /// Whether none of its statements has found anything to do.
+    pub fn is_idle(&self) -> bool {
+        self.1.as_ref().is_none_or(|it| it.lock().edits.iter().all(Edit::changes_nothing))
+    }
+
+    /// For a statement that would have changed something, had there been anything to do.
+    pub fn note_idle_statement(&self) -> Result<()> {
+        self.edit([Edit::Idle])
+    }
+
+    /// Whether it locks users out, and changes nothing else.
     pub fn only_withdraws_access(&self) -> bool {
-        let withdraws = |edit: &Edit| match edit {
-            Edit::Users(change) => change.withdraws_access(),
-            _ => edit.is_premise(),
-        };
-        self.1.as_ref().is_some_and(|it| it.lock().edits.iter().all(withdraws))
+        let Some(uncommitted) = self.1.as_ref().map(|it| it.lock()) else { return false };
+        let withdraws = |edit: &Edit| matches!(edit, Edit::Users(it) if it.withdraws_access());
+        let edits = || uncommitted.edits.iter();
+        edits().any(withdraws) && edits().all(|it| withdraws(it) || it.changes_nothing())
+    }
+
+    /// The last that the transaction gives to `user`.
+    pub fn new_verifier_of(&self, user: &str) -> Option<String> {
+        let edits = &self.1.as_ref()?.lock().edits;
+        edits.iter().rev().find_map(|it| it.password_change_of(user))?.verifier.clone()?
     }
 
     /// A point to [roll back to](Self::roll_back_to).
@@ -293,29 +318,11 @@ impl Catalog {
         uncommitted.shown.take().map_or(Ok(()), |(base, _)| uncommitted.rebase(base).map(drop))
     }
 
-    /// The tables to which others have added rows since the transaction checked their keys.
-    pub fn keys_in_doubt(&self) -> Result<Vec<Arc<Table>>> {
-        let (manifests, written) = (self.manifests()?, self.written());
-        let mut doubted = BTreeMap::new();
-        for edit in self.1.as_ref().map(|it| it.lock()).iter().flat_map(|it| &it.edits) {
-            if let Edit::KeysChecked { table, revision } = edit
-                && written.contains_key(&table.id)
-                && manifests.tables.get(&table.id).is_some_and(|it| it.appended > *revision)
-            {
-                doubted.insert(table.id, table.clone());
-            }
-        }
-        Ok(doubted.into_values().collect())
-    }
-
-    /// No key is in the table twice, with the transaction's rows and those that it had at `checked`.
-    pub fn note_keys_checked(&self, checked_table: &Table, checked: u64) {
-        for edit in self.1.as_ref().map(|it| it.lock()).iter_mut().flat_map(|it| &mut it.edits) {
-            if let Edit::KeysChecked { table, revision } = edit
-                && table.id == checked_table.id
-            {
-                *revision = checked;
-            }
+    /// For a write that is about to end before its transaction does.
+    pub fn note_uncommitted(&self, write: Term) {
+        if let Some(uncommitted) = self.1.as_ref().filter(|_| self.has_changes()) {
+            uncommitted.lock().unsettled.push(write.query);
+            self.record(write, crate::QueryChange::Uncommitted(*self.0.epoch.lock()), drop);
         }
     }
 
@@ -335,9 +342,11 @@ impl Catalog {
         // An epoch begins only once the one before it is closed, so the first write decides.
         let revision = commit.writes.first().map(|it| revise_in(db, it.write.epoch)).transpose()?;
         commit.term.iter().try_for_each(|it| crate::recorder::finish_write(db, *it))?;
+        crate::recorder::unsettled::settle(db, &uncommitted.unsettled)?;
         let shared = &self.0;
         let (tables, views) = (shared.tables.within(db)?.1, shared.views.within(db)?);
         let before = Contents::new(tables, views, shared.users.within(db)?);
+        commit.author.iter().try_for_each(|it| it.check(&before.users, &uncommitted.edits))?;
         let after = uncommitted.replay(before.clone())?;
         uncommitted.check_rows(db, &after)?;
         uncommitted.check_copies(db)?;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::contents::Edit;
 use crate::{Cached, Catalog, Transaction, values};
@@ -23,8 +23,8 @@ const MOST_ENDED_TOKENS: usize = 256;
 pub struct User {
     pub id: i64,
     pub name: String,
-    /// Without one, they cannot log in.
-    #[serde(skip)]
+    /// Without one, they are locked out.
+    #[serde(serialize_with = "without_its_text")]
     pub verifier: Option<String>,
     pub admin: bool,
     /// Every table, also those made later.
@@ -100,6 +100,44 @@ pub enum UserChange {
     },
 }
 
+/// The client on whose behalf something commits.
+#[derive(Clone)]
+pub struct Author {
+    pub identity: Identity,
+    /// Of the password that the session has logged in with, or has set since.
+    pub verifier: Option<String>,
+}
+
+impl Author {
+    /// Fails unless they may make `edits`, given the `users` that have committed by now.
+    pub(crate) fn check(&self, users: &Users, edits: &[Edit]) -> Result<()> {
+        let now = users.current(&self.identity)?;
+        for edit in edits.iter().filter(|it| !it.is_premise()) {
+            let own = edit.password_change_of(&now.name).filter(|_| now.account.is_some());
+            if own.is_none_or(|it| it.admin.is_some()) {
+                now.require_admin("commit this change")?;
+            }
+            if own.is_some()
+                && users.named(&now.name).is_some_and(|it| it.verifier != self.verifier)
+            {
+                let message =
+                    "permission denied: the password has changed since this session began";
+                return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+                    .with_hint("Connect again, with the new password."));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Edit {
+    /// Its options, if it gives `user` a password.
+    pub(crate) fn password_change_of(&self, user: &str) -> Option<&UserOptions> {
+        let Self::Users(UserChange::Alter { name, options }) = self else { return None };
+        (name == user && matches!(options.verifier, Some(Some(_)))).then_some(options)
+    }
+}
+
 impl User {
     pub fn identity(&self) -> Identity {
         Identity { name: self.name.clone(), admin: self.admin, account: Some(self.id) }
@@ -123,7 +161,7 @@ impl Users {
         Cached::new(VERSION, Self::load)
     }
 
-    fn load(db: &Transaction) -> Result<Self> {
+    pub(crate) fn load(db: &Transaction) -> Result<Self> {
         let all = "SELECT id, name, verifier, admin, reads_all, token_key, ended_tokens FROM users";
         let users = db.map(all, &[], |row| {
             let (id, name, verifier) = (row.get(0)?, row.get(1)?, row.get(2)?);
@@ -174,12 +212,13 @@ impl Users {
     /// Someone who logged in earlier, with the rights that they have now.
     pub fn current(&self, earlier: &Identity) -> Result<Identity> {
         let Some(id) = earlier.account else { return Ok(earlier.clone()) };
-        self.named(&earlier.name).filter(|user| user.id == id).map(User::identity).ok_or_else(
-            || {
-                let message = format!("user \"{}\" has been dropped", earlier.name);
-                Error::new(SqlState::INVALID_AUTHORIZATION, message)
-            },
-        )
+        let fate = match self.named(&earlier.name).filter(|user| user.id == id) {
+            Some(user) if user.verifier.is_some() => return Ok(user.identity()),
+            Some(_) => "locked out",
+            None => "dropped",
+        };
+        let message = format!("user \"{}\" has been {fate}", earlier.name);
+        Err(Error::new(SqlState::INVALID_AUTHORIZATION, message))
     }
 
     pub fn may_read(&self, reader: &Identity, relation: &str) -> bool {
@@ -396,9 +435,14 @@ pub(crate) fn save(db: &Transaction, before: &Users, after: &Users) -> Result<()
         db.execute_each(sql, settings.map(|((id, name), value)| values![id, name, value]))?;
     }
     if before.decoy_key != after.decoy_key {
+        crate::replica_keys::require_a_backup_with_the_key(db)?;
         db.execute("INSERT INTO secrets VALUES ('decoy', $1)", &values![after.decoy_key])?;
     }
     Ok(())
+}
+
+fn without_its_text<S: Serializer>(secret: &Option<String>, to: S) -> Result<S::Ok, S::Error> {
+    secret.as_ref().map(|_| "").serialize(to)
 }
 
 fn undefined(name: &str) -> Error {

@@ -42,6 +42,16 @@ enum Refusal {
     Stopped,
 }
 
+impl Refusal {
+    fn to_breach(self, wanted: usize) -> Breach {
+        match self {
+            Self::Memory { sudden } => Breach::Memory { wanted, sudden },
+            Self::Stack => Breach::Stack,
+            Self::Stopped => Breach::Stopped,
+        }
+    }
+}
+
 /// Unless it is the global allocator, no bound on memory is enforced.
 pub struct Allocator;
 
@@ -96,10 +106,15 @@ fn checked(bytes: usize, owed: usize, allocate: impl FnOnce() -> *mut u8) -> *mu
     OWED.set(0);
     let refusable = !SHIELDED.get() && !std::thread::panicking();
     let turn = sandbox::current_turn().filter(|_| refusable);
-    let refuse = |refusal| {
+    let refuse = |refusal: Refusal| {
         // The refused bytes were never spent, but those before them were.
         OWED.set(owed - bytes);
         REFUSAL.set(Some(refusal));
+        // A caller of `try_reserve` never reaches the hook. It makes an error of its own, which
+        // only this record shows to be a shortage.
+        if let Some(turn) = turn {
+            shield(|| turn.record(refusal.to_breach(bytes)));
+        }
         null_mut()
     };
     let growth = turn.map_or(0, |turn| turn.growth().saturating_add(bytes));
@@ -145,11 +160,7 @@ pub(crate) fn unwind(layout: Layout) {
     let Some(turn) = sandbox::current_turn().filter(|_| !std::thread::panicking()) else {
         return eprintln!("memory allocation of {wanted} bytes failed");
     };
-    let breach = match REFUSAL.take().unwrap_or(Refusal::Memory { sudden: true }) {
-        Refusal::Memory { sudden } => Breach::Memory { wanted, sudden },
-        Refusal::Stack => Breach::Stack,
-        Refusal::Stopped => Breach::Stopped,
-    };
+    let breach = REFUSAL.take().unwrap_or(Refusal::Memory { sudden: true }).to_breach(wanted);
     turn.record(breach.clone());
     std::panic::resume_unwind(shield(|| Box::new(breach)));
 }

@@ -29,6 +29,7 @@ use std::time::Duration;
 use nix::libc;
 use pivotwell_protocol::Bytes;
 
+use crate::allocator::shield;
 use crate::restart;
 
 const SHORTEST_STRIDE_BYTES: usize = 512 << 10;
@@ -111,6 +112,8 @@ struct Watch {
     /// Claimed, and not yet in the allocator's count.
     in_flight: AtomicUsize,
     measuring: Mutex<()>,
+    /// Held during a purge, whose pages count as in use until it ends.
+    purging: Mutex<()>,
 }
 
 /// The right to make one allocation. It must be held until that is made.
@@ -129,18 +132,22 @@ pub fn enforce(lines: Lines) {
     if INSTALLED.load(Relaxed)
         && let Ok(statm) = File::open("/proc/self/statm")
     {
+        // A new process has run little code yet. More can come in while a large block is filled.
+        let code = code_addresses();
+        let expected_code = code.iter().map(Range::len).sum::<usize>().min(USUAL_CODE_BYTES);
         let watch = Watch {
             statm,
             // SAFETY: it only returns a number.
             page_bytes: unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize,
             lines,
-            code: code_addresses(),
-            file_bytes: AtomicUsize::new(0),
+            code,
+            file_bytes: AtomicUsize::new(expected_code),
             stride: AtomicUsize::new(0),
             resident: AtomicUsize::new(0),
             ceiling: AtomicUsize::new(lines.total),
             in_flight: AtomicUsize::new(0),
             measuring: Mutex::new(()),
+            purging: Mutex::new(()),
         };
         WATCH.get_or_init(|| watch).measure();
     }
@@ -222,13 +229,22 @@ pub fn forget_code() {
     }
 }
 
+/// Returns once the pages that earlier work has freed no longer keep the process past the full line.
+///
+/// [`excess`] takes them to be in use while a background thread is giving them back.
+pub fn await_freed_pages() {
+    if let Some(watch) = WATCH.get().filter(|it| it.measure() > it.lines.full) {
+        watch.purge_to(watch.lines.full, Watch::measure);
+    }
+}
+
 /// By how much `bytes` more would carry the process past `line`, were free pages given back.
 /// They are not, since each would soon be needed again, at the price of a fault.
 pub fn excess(bytes: usize, line: usize) -> usize {
     let over = |resident: usize| resident.saturating_add(bytes).saturating_sub(line);
     match WATCH.get() {
         Some(watch) if over(watch.resident.load(Relaxed)) > 0 => {
-            over(watch.measure().saturating_sub(Heap::now().free))
+            over(watch.between_purges(|| watch.measure().saturating_sub(Heap::now().free)))
         }
         _ => 0,
     }
@@ -236,7 +252,9 @@ pub fn excess(bytes: usize, line: usize) -> usize {
 
 /// Whether the process is past `line` even after it has given back its free pages.
 pub fn is_past(line: usize) -> bool {
-    WATCH.get().is_some_and(|watch| watch.resident.load(Relaxed) > line && watch.purge() > line)
+    WATCH.get().is_some_and(|watch| {
+        watch.resident.load(Relaxed) > line && watch.purge_to(line, Watch::measure) > line
+    })
 }
 
 /// Whether the process has been left with too little room for other work to get by, and `bytes` is
@@ -270,12 +288,9 @@ impl Watch {
         let _alone = self.measuring.lock().unwrap_or_else(PoisonError::into_inner);
         self.in_flight.fetch_add(bytes, SeqCst);
         let claim = Claim(bytes);
-        let mut ceiling = self.lower_ceiling();
-        if ceiling > limit {
-            self.purge();
-            ceiling = self.lower_ceiling();
-        }
-        (ceiling <= limit).then_some(claim)
+        let fits =
+            self.lower_ceiling() <= limit || self.purge_to(limit, Self::lower_ceiling) <= limit;
+        fits.then_some(claim)
     }
 
     /// Measures what the process would hold with every page touched and every claim made good.
@@ -342,13 +357,38 @@ impl Watch {
         resident
     }
 
-    /// Gives all free pages back to the system, and returns what is still resident.
+    /// As [`Self::purge`], but a result above `line` is never due to free pages.
+    ///
+    /// jemalloc silently skips an arena that one of its background threads is purging, and counts the
+    /// pages of that purge nowhere. The only way to wait for those threads is to stop them.
+    fn purge_to(&self, line: usize, measure: fn(&Self) -> usize) -> usize {
+        use tikv_jemalloc_ctl::background_thread;
+        self.between_purges(|| {
+            purge_arenas();
+            let measured = measure(self);
+            if measured <= line || background_thread::read() != Ok(true) {
+                return measured;
+            }
+            let _ = background_thread::write(false);
+            purge_arenas();
+            // If they cannot start, the threads that allocate do their work.
+            let _ = background_thread::write(true);
+            measure(self)
+        })
+    }
+
+    /// Asks for all free pages to go back to the system, and returns what is still resident.
     fn purge(&self) -> usize {
-        // jemalloc's name for all arenas is 4096.
-        let name = c"arena.4096.purge".as_ptr();
-        // SAFETY: the name ends in a zero, and this control reads and writes no value.
-        unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), null_mut(), 0) };
+        self.between_purges(purge_arenas);
         self.measure()
+    }
+
+    fn between_purges<T>(&self, work: impl FnOnce() -> T) -> T {
+        // Shielded, so that the watchdog never pauses the thread that holds the lock.
+        shield(|| {
+            let _alone = self.purging.lock().unwrap_or_else(PoisonError::into_inner);
+            work()
+        })
     }
 
     fn drop_code(&self) {
@@ -357,6 +397,13 @@ impl Watch {
             unsafe { libc::madvise(code.start as *mut _, code.len(), libc::MADV_DONTNEED) };
         }
     }
+}
+
+fn purge_arenas() {
+    // jemalloc's name for all arenas is 4096.
+    let name = c"arena.4096.purge".as_ptr();
+    // SAFETY: the name ends in a zero, and this control reads and writes no value.
+    unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), null_mut(), 0) };
 }
 
 struct Heap {

@@ -147,7 +147,7 @@ impl Sandbox {
         self.told_to_stop.store(true, Relaxed);
     }
 
-    /// The last breach, even if some library has caught the unwinding and made an error of it.
+    /// The last breach, even if a library has made an error of the unwinding or of the refusal.
     pub fn take_breach(&self) -> Option<Breach> {
         self.breach.lock().take()
     }

@@ -74,6 +74,20 @@ fn a_breach_that_a_library_catches_is_still_known() {
 }
 
 #[test]
+fn n53_a_refusal_that_a_library_turns_into_an_error_is_still_known() {
+    let sandbox = Sandbox::new(Some(MIB));
+    let reserve = || black_box(&mut Vec::<u8>::new()).try_reserve_exact(2 * MIB).is_err();
+    assert_eq!(sandbox.enter(reserve), Ok(true));
+    let breach = sandbox.take_breach();
+    assert!(matches!(breach, Some(Breach::Memory { wanted, .. }) if wanted == 2 * MIB));
+
+    let read =
+        || std::io::Read::read_to_end(&mut &[0; 2 * MIB][..], black_box(&mut Vec::new())).is_err();
+    assert_eq!(sandbox.enter(read), Ok(true));
+    assert!(matches!(sandbox.take_breach(), Some(Breach::Memory { .. })));
+}
+
+#[test]
 fn shielded_code_is_not_refused() {
     let work = || shield(|| black_box(vec![1_u8; 2 * MIB]).len());
     assert_eq!(Sandbox::new(Some(MIB)).enter(work), Ok(2 * MIB));

@@ -12,6 +12,7 @@
 mod actor;
 mod analysis;
 mod eviction;
+mod file_lists;
 mod file_locations;
 mod ordering;
 mod origin;
@@ -45,10 +46,11 @@ use tokio::net::TcpListener;
 use crate::metrics::Labelled;
 use crate::spool::Spool;
 use actor::{Actor, Message};
-pub use eviction::start_eviction;
+pub use eviction::{SpoolUse, start_eviction};
 pub use ordering::Ordering;
 use ordering::allowance;
 use origin::Origin;
+pub use origin::stored_files_of;
 use profile_cache::ProfileCache;
 pub use running::{Receipts, RunningQuery};
 pub use terms::{Owned, Terms};
@@ -71,6 +73,9 @@ pub struct Driver {
     pub terms: Arc<Terms>,
     pub file_locations: Arc<file_locations::FileLocations>,
     pub spool: Spool,
+    /// Locked while a query is admitted.
+    room_for_file_lists: Arc<Mutex<Bytes>>,
+    spool_use_elsewhere: Arc<Mutex<Vec<SpoolUse>>>,
     tails: Arc<Tails>,
     catalog: Catalog,
     scheduler: Arc<Mutex<Scheduler>>,
@@ -86,6 +91,7 @@ impl Driver {
         catalog: Catalog,
         id: u64,
         limits: Limits,
+        room_for_file_lists: Bytes,
         spool_dir: PathBuf,
         tails: Arc<Tails>,
         workers: TcpListener,
@@ -97,6 +103,8 @@ impl Driver {
             terms: Arc::default(),
             file_locations: Arc::default(),
             spool: Spool::new(spool_dir, SPOOL_MEMORY)?,
+            room_for_file_lists: Arc::new(room_for_file_lists.into()),
+            spool_use_elsewhere: Arc::default(),
             tails,
             catalog,
             scheduler: Arc::new(Mutex::new(Scheduler::new(limits))),
@@ -133,6 +141,7 @@ impl Driver {
         let owned = self.terms.get(query).ok_or_else(Error::cancelled)?;
         let (capacity, program) = (self.capacity(), lowered.program.encode());
         self.admit_program(&owned, Bytes(program.len() as u64))?;
+        self.admit_file_lists(&owned, &lowered.query)?;
         let outline = lowered.outline;
         if outline.is_some() {
             self.catalog.conceal(query)?;
@@ -197,7 +206,7 @@ impl Driver {
 
     /// Ends a term from outside its session, whose next read gets the error.
     pub fn stop(&self, owned: &Owned, error: Error) {
-        if owned.stopped.set(error.clone()).is_ok() {
+        if owned.stopped.set(error.clone()) {
             owned.spooled.revoke(&error);
             self.tell_as(owned.term, Event::Stopped { query: owned.term.query, error });
         }
@@ -265,7 +274,7 @@ impl Driver {
         self.post(Message::Coordinators(coordinators));
     }
 
-    /// If one of these workers drains, it is not let go for a few seconds.
+    /// If one of these workers drains, it is not let go. One that only restarts is, after a few seconds.
     pub fn keep_catalog_replicas(&self, workers: BTreeSet<String>) {
         self.scheduler.lock().keep_catalog_replicas(workers);
     }
@@ -275,6 +284,10 @@ impl Driver {
         let scheduler = self.scheduler.lock();
         let leaving = scheduler.workers().filter(|it| it.draining && it.wear == Wear::None);
         leaving.map(|it| it.hello.name.clone()).collect()
+    }
+
+    pub fn lost_workers(&self) -> BTreeSet<String> {
+        self.scheduler.lock().lost_workers()
     }
 
     pub fn active_workers(&self) -> usize {

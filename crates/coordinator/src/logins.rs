@@ -11,7 +11,7 @@ mod token;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use pivotwell_catalog::{Catalog, PATIENCE, User, UserChange, UserOptions, Users};
+use pivotwell_catalog::{Author, Catalog, PATIENCE, User, UserChange, UserOptions, Users};
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 
 use crate::blocking::blocking;
@@ -50,6 +50,19 @@ pub struct Admission {
     recoveries: u64,
     /// It changes with the password. `None` for one who has no account.
     token_key: Option<Vec<u8>>,
+    /// See [`Author::verifier`].
+    verifier: Option<String>,
+}
+
+impl Admission {
+    pub fn author(&self, identity: &Identity) -> Author {
+        Author { identity: identity.clone(), verifier: self.verifier.clone() }
+    }
+
+    /// The session has committed, and has given its own user `verifier`, if any.
+    pub fn follow(&mut self, verifier: Option<String>) {
+        self.verifier = verifier.or(self.verifier.take());
+    }
 }
 
 /// What a client must do to be let in under some name.
@@ -103,24 +116,20 @@ impl Logins {
 
     /// Makes `admin` an administrator with this password, whatever they were before.
     async fn ensure_admin(&self, password: &str) -> Result<()> {
-        let (users, name) = (self.users().await?, FIRST_USER.to_owned());
-        let present = users.named(FIRST_USER);
-        let fits = |it: Verifier| it.accepts(&it.client_key(password));
-        if present.is_some_and(|user| user.admin && verifier_of(user).is_some_and(fits)) {
-            return Ok(());
-        }
         let verifier = Some(Some(Verifier::stored_form(password)?));
-        let options = UserOptions { verifier, admin: Some(true) };
-        let change = match present {
-            Some(_) => UserChange::Alter { name, options },
-            None => UserChange::Create { name, options },
+        let (options, password) =
+            (UserOptions { verifier, admin: Some(true) }, password.to_owned());
+        let reset = move |users: &Users| {
+            let (name, options) = (FIRST_USER.to_owned(), options.clone());
+            let fits = |it: Verifier| it.accepts(&it.client_key(&password));
+            match users.named(FIRST_USER) {
+                Some(user) if user.admin && verifier_of(user).is_some_and(fits) => None,
+                Some(_) => Some(UserChange::Alter { name, options }),
+                None => Some(UserChange::Create { name, options }),
+            }
         };
         let catalog = self.catalog.clone();
-        match blocking(move || catalog.change_users(&change)).await {
-            // Another coordinator is starting too.
-            Err(error) if error.state == SqlState::DUPLICATE_OBJECT => Ok(()),
-            outcome => outcome,
-        }
+        blocking(move || catalog.reset_at_start(Arc::new(reset))).await
     }
 
     pub async fn challenge(&self, peer: Peer, name: &str) -> Result<Challenge> {
@@ -196,8 +205,10 @@ impl Logins {
 
     /// For someone who has just been let in.
     pub fn admission(&self, identity: &Identity) -> Admission {
-        let token_key = self.latest().and_then(|users| token_key_of(identity, &users));
-        Admission { recoveries: self.catalog.recoveries(), token_key }
+        let users = self.latest();
+        let token_key = users.as_ref().and_then(|users| token_key_of(identity, users));
+        let verifier = users.and_then(|users| users.named(&identity.name)?.verifier.clone());
+        Admission { recoveries: self.catalog.recoveries(), token_key, verifier }
     }
 
     /// Fails if the catalog has been recovered since, and would not have let them in.

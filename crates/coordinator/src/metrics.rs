@@ -28,6 +28,7 @@ pub struct Metrics {
     bytes: Labelled,
     attempts_retried: Counter,
     workers: Labelled<Gauge>,
+    pub workers_lost: Gauge,
     slots: Gauge,
     tasks_running: Gauge,
     fullest_worker_memory_ratio: Fraction,
@@ -57,6 +58,7 @@ impl Metrics {
             bytes: Labelled::default(), "Bytes that ended queries shuffled, broadcast or spilled";
             attempts_retried: Counter::default(), "Attempts that ended queries ran again";
             workers: Labelled::<Gauge>::default(), "Workers, by state";
+            workers_lost: Gauge::default(), "Workers that went without a drain, and are neither back nor retired";
             slots: Gauge::default(), "Slots of the active workers";
             tasks_running: Gauge::default(), "Attempts that workers have been sent and not ended";
             fullest_worker_memory_ratio: Fraction::default(), "The largest share of its budget that a worker has resident";

@@ -30,7 +30,7 @@ use crate::session::{Amounts, Engine, SessionRow, Signal, TIME_TO_RETURN, adopt,
 
 const ROUND: Duration = Duration::from_millis(200);
 const RENEWAL: Duration = Duration::from_secs(1);
-/// A query that cannot be taken over is failed only after this much silence, since that is final.
+/// A query that cannot be taken over is failed only after this much silence, since that is final for a write.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 /// How long a coordinator may reach far fewer workers than another before it lets its queries go.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
@@ -47,6 +47,7 @@ pub struct News {
     signals: Vec<Signal>,
     /// What counts against each user's limits.
     held: HashMap<String, Amounts>,
+    spool_use: Vec<crate::driver::SpoolUse>,
 }
 
 /// The coordinators as of the last round.
@@ -204,6 +205,7 @@ pub fn start(engine: Arc<Engine>, id: u64) -> Result<()> {
     rounds.make()?;
     let peers = rounds.engine.peers.clone();
     let run = move || {
+        pivotwell_catalog::hurry_this_thread();
         let mut failing = false;
         loop {
             std::thread::sleep(ROUND);
@@ -225,14 +227,15 @@ pub fn start(engine: Arc<Engine>, id: u64) -> Result<()> {
 /// Hands over its queries for good, and adopts no more.
 pub fn retire(engine: &Engine) {
     engine.peers.adopt_no_more();
-    hand_over(engine);
+    hand_over(engine, |_| true);
 }
 
 /// Leaves the queries that can be taken over to the other coordinators, if there are any.
-fn hand_over(engine: &Engine) {
+fn hand_over(engine: &Engine, may_go: impl Fn(&Owned) -> bool) {
     if engine.peers.has_others() {
         let recoverable = engine.driver.terms.all().into_iter().filter(|owned| owned.recoverable);
-        recoverable.for_each(|owned| engine.driver.stop(&owned, Error::taken_over()));
+        let going = recoverable.filter(|owned| may_go(owned));
+        going.for_each(|owned| engine.driver.stop(&owned, Error::taken_over()));
     }
 }
 
@@ -285,6 +288,7 @@ impl Rounds {
         if self.engine.peers.alive().len() > 1 {
             (news.parked, news.signals) = (driver.parked(), self.engine.sessions.outgoing());
             news.held = self.engine.quotas.held();
+            news.spool_use = driver.spool_use();
             // What idle sessions last ran would be most of the news.
             news.sessions = self.engine.sessions.rows();
             news.sessions.iter_mut().filter(|it| !it.is_active).for_each(|it| it.query.clear());
@@ -314,6 +318,8 @@ impl Rounds {
         }
         let held = others.clone().flat_map(|(_, news)| news.held.clone());
         self.engine.quotas.note_elsewhere(held.collect());
+        let spool_use = others.clone().flat_map(|(_, news)| news.spool_use.clone());
+        self.engine.driver.note_spool_use_elsewhere(spool_use.collect());
         let longest_silence = others.clone().map(|(it, _)| it.silence).max();
         let all_heard_at = longest_silence.and_then(|it| Instant::now().checked_sub(it));
         let own = self.engine.driver.active_workers();
@@ -331,7 +337,7 @@ impl Rounds {
         let alive = self.engine.peers.alive().into_iter();
         self.engine.driver.introduce(alive.map(|it| (it.member.name, it.member.address)).collect());
         if cut_off {
-            hand_over(&self.engine);
+            hand_over(&self.engine, |owned| !owned.is_tied.load(Relaxed));
         }
     }
 
@@ -341,7 +347,11 @@ impl Rounds {
         let mut listed: HashMap<_, _> = own.map(|it| (it.term, it)).collect();
         for owned in owned {
             match listed.remove(&owned.term) {
-                None => self.engine.driver.stop(owned, Error::taken_over()),
+                None => {
+                    let (driver, own) = (self.engine.driver.clone(), owned.clone());
+                    self.catalog
+                        .reopen_or(owned.term, move || driver.stop(&own, Error::taken_over()));
+                }
                 Some(query) if query.cancel_requested => self.engine.driver.cancel(owned),
                 Some(_) => {}
             }

@@ -6,4 +6,7 @@ pub mod text;
 pub mod types;
 
 pub use rows::{TextColumn, as_text};
-pub use types::{numeric_modifier, postgres_type, type_modifier, type_size, with_utc_offset};
+pub use types::{
+    check_text, described, numeric_modifier, postgres_type, type_modifier, type_size,
+    with_utc_offset,
+};

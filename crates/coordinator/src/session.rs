@@ -47,7 +47,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, SchemaRef};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use pivotwell_protocol::{Error, Identity, Result, SqlState};
+use pivotwell_protocol::{Error, Identity, Result};
 
 pub use activity::{Activity, SESSION_BITS, SessionRow, Signal, pid_prefix};
 use answer::text_schema;
@@ -64,12 +64,12 @@ use pg_catalog::Assignment;
 use prepared::Prepared;
 pub use prepared::{duplicate_statement, no_statement};
 use query::PLAN_COLUMN;
-pub use quotas::{Account, Amounts, Charge, SMALL_MESSAGE_BYTES, exceeded};
+pub use quotas::{Account, Amounts, Charge, GrowingCharge, SMALL_MESSAGE_BYTES, exceeded};
 pub use resume::{TIME_TO_RETURN, adopt, orphaned, remind};
 use statement::Command;
 pub use statement::Statement;
+pub use transaction::{Aside, Remains, lost_transaction, needs_session_token};
 use transaction::{Provisional, Transaction};
-pub use transaction::{Remains, lost_transaction, needs_session_token};
 use variables::Variables;
 pub use variables::{ArrowNumeric, JDBC_WRITES, is_variable};
 pub use view_upgrade::upgrade_views;
@@ -77,6 +77,7 @@ use writes::Unrecorded;
 
 use crate::logins::Admission;
 use crate::memory::Meter;
+use crate::storage::Proof;
 
 pub struct Session {
     engine: Arc<Engine>,
@@ -91,6 +92,10 @@ pub struct Session {
     has_effects: bool,
     /// Its client gets rows as Arrow columns, and not value by value.
     pub sends_arrow: bool,
+    /// Its protocol writes an answer as its [`Answer::copy_options`] say.
+    pub copies_out: bool,
+    /// Its client is known to take a query that is refused here to another coordinator.
+    pub tries_others: bool,
     variables: Variables,
     /// What `RESET` goes back to.
     at_startup: Variables,
@@ -105,6 +110,8 @@ pub struct Session {
     commit_is_in_doubt: bool,
     /// What the client has lost with its last session, until it has been told.
     loss: Option<Error>,
+    /// Its client may be in a block of which nothing is known, so a `COMMIT` outside one must fail.
+    may_lack_block: bool,
     cursors: HashMap<String, Cursor>,
     cursors_declared: u64,
     /// The portal that the statement at hand reads as a cursor.
@@ -178,6 +185,8 @@ impl Session {
             latest_query,
             has_effects: false,
             sends_arrow: false,
+            copies_out: false,
+            tries_others: false,
             variables,
             at_startup,
             is_stateless: false,
@@ -187,6 +196,7 @@ impl Session {
             unrecorded: None,
             commit_is_in_doubt: false,
             loss: None,
+            may_lack_block: false,
             cursors,
             cursors_declared: 0,
             lent: None,
@@ -215,6 +225,13 @@ impl Session {
     /// `bytes` are those that it holds besides its rows.
     pub fn charge_cursor(&self, bytes: usize) -> Result<Charge> {
         self.account.charge_cursor(bytes, &self.engine.quotas.limits(&self.identity.name))
+    }
+
+    /// Makes charges for parameters that are being decoded, on any thread.
+    pub fn charge_parameters(&self) -> impl Fn() -> GrowingCharge + use<> {
+        let (account, limits) =
+            (self.account.clone(), self.engine.quotas.limits(&self.identity.name));
+        move || GrowingCharge::new(account.clone(), limits)
     }
 
     pub fn charge_prepared(&self, bytes: usize) -> Result<Charge> {
@@ -328,11 +345,16 @@ impl Session {
         is_last: bool,
     ) -> Result<Outcome> {
         self.activity.note_statement(&statement.text);
+        let earlier_effects = self.take_effects();
         let mut outcome = self.run_and_commit(statement, parameters, is_last).await;
-        self.has_effects |= match &outcome {
-            Ok(_) => statement.command.acts_at_once(),
-            Err(error) => error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
-        };
+        if self.has_effects {
+            outcome = outcome.map_err(Error::after_effect);
+            // It is too late for a cancel or a timeout to fail the rows that report on it.
+            if matches!(outcome, Ok(Outcome::Rows(_))) {
+                self.end_statement();
+            }
+        }
+        self.has_effects |= earlier_effects || outcome.as_ref().is_err_and(Error::is_in_doubt);
         match &mut outcome {
             Ok(Outcome::Rows(answer)) => answer.tie_to(self.origin()),
             Ok(Outcome::Done(_)) => {}
@@ -355,18 +377,26 @@ impl Session {
 
     async fn run(&mut self, statement: &Statement, parameters: Vec<Parameter>) -> Result<Outcome> {
         let proof = self.await_catalog(statement).await?;
-        let mut outcome = self.run_by_catalog(statement, parameters).await;
+        let mut outcome = self.run_by_catalog(statement, parameters, proof).await;
+        if outcome.is_ok() && statement.command.acts_at_once() {
+            self.has_effects = true;
+            return outcome;
+        }
         let checked = self.check_catalog(statement, proof).await;
         if let (Err(error), Ok(Outcome::Rows(answer))) = (&checked, &mut outcome) {
             answer.fail(error).await;
         }
-        checked.and(outcome)
+        match outcome {
+            Err(error) if error.is_in_doubt() => Err(error),
+            outcome => checked.and(outcome),
+        }
     }
 
     async fn run_by_catalog(
         &mut self,
         statement: &Statement,
         parameters: Vec<Parameter>,
+        proof: Option<Proof>,
     ) -> Result<Outcome> {
         self.engine.logins.confirm(&self.identity, &mut self.admission).await?;
         self.identity = self.authorize(statement).await?;
@@ -383,7 +413,8 @@ impl Session {
             Command::CopyOut { query, options } => {
                 let answer = self.select(&query, &statement.text, parameters, self.resumable).await;
                 let mut answer = answer.map_err(|it| query.locate(it))?;
-                if let Err(error) = options.check_columns(answer.schema()) {
+                let carried = self.copies_out.then_some(()).ok_or_else(copy_out::other_protocol);
+                if let Err(error) = options.check_columns(answer.schema()).and(carried) {
                     answer.fail(&error).await;
                     return Err(error);
                 }
@@ -431,7 +462,7 @@ impl Session {
             Command::Write => return self.write(statement, parameters).await.map(Outcome::Done),
             Command::Cancel(query) => self.cancel(query).await?,
             Command::Load(_) => &self.load(statement).await?,
-            Command::Export(export) => &self.export(statement, *export).await?,
+            Command::Export(export) => &self.export(statement, *export, proof).await?,
             Command::Maintenance(Maintenance::Retire { worker, retiring }) => {
                 self.retire(worker, retiring).await?
             }

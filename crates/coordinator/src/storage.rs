@@ -6,8 +6,8 @@
 //! ```
 //!
 //! The catalog has replicas on a few disks. [`catalog_replicas`] confirms each commit on a quorum of them,
-//! [`replica_changes`] moves them, [`proof`] tells whether the catalog is current, and [`recovery`]
-//! brings it up to date if it is not.
+//! [`replica_changes`] moves them, [`proof`] tells whether the catalog is current, and [`renewal`]
+//! whether it still is. If it is not, [`recovery`] brings it up to date, or [`giving_up`] goes on without.
 //!
 //! Every coordinator reconciles the disks that join it, and says in the catalog what it is reading
 //! and writing. The one that has the lease also copies and deletes.
@@ -15,14 +15,19 @@
 mod catalog_replicas;
 mod committing;
 mod disk_registry;
+mod giving_up;
+mod in_transit;
+mod late_commits;
 mod local_record;
 mod locating;
 mod maintenance;
 mod proof;
 mod reading;
 mod recovery;
+mod renewal;
 mod replica_changes;
 mod rounds;
+mod shared_making;
 mod writing;
 mod zones;
 
@@ -34,16 +39,18 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pivotwell_catalog::{Catalog, Period, ReplicaRecord, SignOfLife, unproven};
-use pivotwell_protocol::{EpochId, QueryId, Result};
+use pivotwell_protocol::{EpochId, FileId, QueryId, Result};
 use pivotwell_replication::{Activity, MOST_REPLICAS, Transfer};
 use pivotwell_transport::flight::Client;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use self::disk_registry::{DiskRegistry, Member};
+use self::in_transit::InTransit;
 use self::local_record::LocalRecordFile;
 use self::proof::Finding;
 pub use self::proof::Proof;
 use self::reading::Listings;
+use self::shared_making::SharedMaking;
 use self::writing::Unlisted;
 pub use self::writing::{Write, lost_file};
 use crate::blocking::blocking;
@@ -75,10 +82,14 @@ struct Shared {
     attempts: AtomicU64,
     findings: watch::Sender<(u64, Result<Finding>)>,
     proof_wanted: Notify,
+    /// Too few replicas answered the last renewal.
+    has_lapsed: AtomicBool,
     /// The last period that was proven, and the queries that were running by then.
     earlier_queries: Mutex<Option<(Period, BTreeSet<QueryId>)>>,
     /// The last that was made for a commit. Held while another is.
     last_record: Mutex<Option<Arc<ReplicaRecord>>>,
+    /// Among a million files, making one takes gigabytes.
+    snapshots: SharedMaking<ReplicaRecord>,
     /// Bounds the snapshots in memory after an upgrade, whose first set has every disk.
     senders: Semaphore,
     /// The latest revision of its own that this coordinator has confirmed.
@@ -86,6 +97,7 @@ struct Shared {
     review_wanted: Notify,
     writes: Mutex<Writes>,
     listings: Mutex<Listings>,
+    in_transit: Mutex<InTransit>,
     /// Held from the making of a report until it is stored, so that none overtakes a later one.
     reporting: Mutex<()>,
     has_lease: AtomicBool,
@@ -94,6 +106,8 @@ struct Shared {
     salvaged: Mutex<BTreeMap<Transfer, Instant>>,
     /// The last of each other coordinator, and when it was first seen.
     signs_of_life: Mutex<HashMap<SignOfLife, Instant>>,
+    /// The files that are in no table, and when the keeper first found each.
+    uncommitted_files: Mutex<HashMap<FileId, Instant>>,
     round_wanted: Notify,
 }
 
@@ -119,8 +133,10 @@ impl Storage {
             attempts: AtomicU64::default(),
             findings: watch::Sender::new((0, Err(unproven()))),
             proof_wanted: Notify::new(),
+            has_lapsed: AtomicBool::default(),
             earlier_queries: Mutex::default(),
             last_record: Mutex::default(),
+            snapshots: SharedMaking::new(),
             senders: Semaphore::new(2 * MOST_REPLICAS),
             confirmed: Mutex::default(),
             review_wanted: Notify::new(),
@@ -134,11 +150,13 @@ impl Storage {
             looking: Mutex::default(),
             writes,
             listings,
+            in_transit: Mutex::default(),
             reporting,
             has_lease,
             underway,
             salvaged: Mutex::default(),
             signs_of_life: Mutex::default(),
+            uncommitted_files: Mutex::default(),
             round_wanted,
         }));
         storage.begin_epoch()?;
@@ -151,6 +169,7 @@ impl Storage {
         tokio::spawn(storage.clone().keep_reporting());
         tokio::spawn(storage.clone().keep_proving());
         tokio::spawn(storage.clone().keep_replicas());
+        tokio::spawn(storage.clone().make_late_commits());
         tokio::spawn(storage.clone().follow_workers());
         tokio::spawn(storage.clone().run_rounds());
         Ok(storage)
@@ -176,6 +195,7 @@ impl Storage {
         loop {
             let leased = self.blocking(|storage| {
                 storage.report()?;
+                storage.look_for_a_standby();
                 storage.give_up_silent_coordinators()?;
                 let reaches_disks =
                     storage.0.disk_registry.borrow().members.values().any(Member::serves);

@@ -13,6 +13,7 @@ mod floats;
 mod integers;
 mod intervals;
 mod items;
+mod lists;
 mod moments;
 mod numerics;
 mod percentile;
@@ -40,6 +41,7 @@ use self::floats::FloatSum;
 use self::integers::IntegerSum;
 use self::intervals::IntervalSum;
 pub use self::items::DISTINCT_ITEMS;
+pub use self::lists::ARRAY_AGG;
 use self::moments::{Moments, Statistic};
 use self::numerics::NumericSum;
 pub use self::numerics::{SPREAD, ZERO_LIKE};
@@ -130,12 +132,11 @@ pub fn spread_named(name: &str) -> Option<Statistic> {
 }
 
 pub fn all() -> impl Iterator<Item = Arc<AggregateUDF>> {
-    DEFINITIONS
-        .iter()
-        .copied()
-        .map(define)
-        .chain(percentile::all())
-        .chain([DISTINCT_ITEMS.clone(), PICK.clone()])
+    DEFINITIONS.iter().copied().map(define).chain(percentile::all()).chain([
+        ARRAY_AGG.clone(),
+        DISTINCT_ITEMS.clone(),
+        PICK.clone(),
+    ])
 }
 
 /// Whether this is one of the aggregates that give the same bits in whatever order the rows come.

@@ -18,6 +18,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
 use pivotwell_protocol::{Error, QueryId, SqlState};
 use pivotwell_visit::TreeNode;
 
+pub use self::isolation::ChecksValues;
 use crate::algebra::{any_node, contains, mentions};
 use crate::functions::{as_cast, is_plain_numeric, numeric_type};
 use crate::typing::input_schema;
@@ -25,7 +26,7 @@ use crate::typing::input_schema;
 pub const MARK: &str = "__barrier_";
 
 /// They have a result for all arguments, of about the arguments' size.
-const TOTAL_FUNCTIONS: [&str; 12] = [
+pub const LEAKPROOF_FUNCTIONS: [&str; 12] = [
     "__float_bits",
     "__of_float_bits",
     "__round_number",
@@ -51,10 +52,10 @@ pub fn hidden_view(plan: &LogicalPlan) -> Option<&str> {
 
 /// Whether no row of `input` can make it fail. Whatever is not listed here is taken to leak.
 pub fn is_leakproof(expr: &Expr, input: &DFSchema) -> bool {
-    !contains(expr, |part| !is_total(part, input))
+    !contains(expr, |part| !is_leakproof_part(part, input))
 }
 
-fn is_total(part: &Expr, input: &DFSchema) -> bool {
+pub(crate) fn is_leakproof_part(part: &Expr, input: &DFSchema) -> bool {
     use Operator as Op;
     if let Some((value, to)) = as_cast(part) {
         return value.get_type(input).is_ok_and(|from| widens(&from, &to));
@@ -83,7 +84,7 @@ fn is_total(part: &Expr, input: &DFSchema) -> bool {
         Expr::Cast(cast) => {
             cast.expr.get_type(input).is_ok_and(|from| widens(&from, cast.field.data_type()))
         }
-        Expr::ScalarFunction(call) => TOTAL_FUNCTIONS.contains(&call.name()),
+        Expr::ScalarFunction(call) => LEAKPROOF_FUNCTIONS.contains(&call.name()),
         _ => false,
     }
 }
@@ -123,7 +124,7 @@ pub fn leaks_if_reordered(plan: &LogicalPlan) -> bool {
                     return Ok(TreeNodeRecursion::Jump);
                 }
                 let input = input_schema(node)?;
-                leaks |= mentions(node, |part| !is_total(part, &input));
+                leaks |= mentions(node, |part| !is_leakproof_part(part, &input));
                 Ok(TreeNodeRecursion::Continue)
             });
             leaks || search.is_err()

@@ -99,14 +99,20 @@ impl<'a> Binder<'a> {
     /// A query of `WITH RECURSIVE` can read itself by its `own` name.
     #[recursive::recursive]
     fn query_named(&mut self, query: Query, own: Option<&TableAlias>) -> Result<LogicalPlan> {
-        let Query { with, body, order_by, limit_clause, pipe_operators, .. } = query;
+        let Query { with, body, order_by, mut limit_clause, pipe_operators, .. } = query;
         let enclosing = self.with_queries.len();
         with.into_iter().try_for_each(|with| self.with(with))?;
         let plan = match (*body, own) {
             (SetExpr::Select(select), _) => self.select(*select, sort_keys(order_by))?,
-            // Brackets around a `SELECT` do not hide its tables from `ORDER BY`.
-            (SetExpr::Query(inner), _) if is_plain(&inner) => {
-                self.query_named(Query { order_by, ..*inner }, own)?
+            // The clauses after a query's brackets are its own, as if they stood inside.
+            (SetExpr::Query(inner), _) if lacks(&inner, &order_by, &limit_clause) => {
+                let [inside, outside] = [inner.limit_clause, limit_clause.take()].map(counts);
+                let (offset, limit) = (inside.0.or(outside.0), inside.1.or(outside.1));
+                let offset = offset.map(|value| ast::Offset { value, rows: ast::OffsetRows::None });
+                let limit_clause = (offset.is_some() || limit.is_some())
+                    .then_some(LimitClause::LimitOffset { limit, offset, limit_by: vec![] });
+                let order_by = order_by.or(inner.order_by);
+                self.query_named(Query { order_by, limit_clause, ..*inner }, own)?
             }
             (
                 SetExpr::SetOperation { op: SetOperator::Union, set_quantifier, left, right },
@@ -126,15 +132,8 @@ impl<'a> Binder<'a> {
                 self.sorted(rows, sort_keys(order_by))?
             }
         };
-        let plan = match limit_clause {
-            Some(LimitClause::LimitOffset { limit, offset, .. }) => {
-                self.limit(plan, offset.map(|it| it.value), limit)?
-            }
-            Some(LimitClause::OffsetCommaLimit { offset, limit }) => {
-                self.limit(plan, Some(offset), Some(limit))?
-            }
-            None => plan,
-        };
+        let (skip, fetch) = counts(limit_clause);
+        let plan = self.limit(plan, skip, fetch)?;
         let plan = self.pipes(plan, pipe_operators)?;
         self.with_queries.truncate(enclosing);
         Ok(plan)
@@ -244,8 +243,24 @@ impl<'a> Binder<'a> {
     }
 }
 
-fn is_plain(query: &Query) -> bool {
-    query.order_by.is_none() && query.limit_clause.is_none() && query.pipe_operators.is_empty()
+/// Whether a query has none of these clauses yet. PostgreSQL refuses one that is given twice, and here
+/// the outer ones then apply to the query's result.
+fn lacks(query: &Query, order_by: &Option<OrderBy>, limit: &Option<LimitClause>) -> bool {
+    let [inside, outside] = [query.limit_clause.clone(), limit.clone()].map(counts);
+    query.pipe_operators.is_empty()
+        && (query.order_by.is_none() || order_by.is_none())
+        && inside.0.and(outside.0).is_none()
+        && inside.1.and(outside.1).is_none()
+        && !matches!(&*query.body, SetExpr::Query(inner) if !lacks(inner, order_by, limit))
+}
+
+/// How many rows are skipped, and how many are then taken.
+fn counts(clause: Option<LimitClause>) -> (Option<ast::Expr>, Option<ast::Expr>) {
+    match clause {
+        Some(LimitClause::LimitOffset { limit, offset, .. }) => (offset.map(|it| it.value), limit),
+        Some(LimitClause::OffsetCommaLimit { offset, limit }) => (Some(offset), Some(limit)),
+        None => (None, None),
+    }
 }
 
 fn sort_keys(order_by: Option<OrderBy>) -> Vec<ast::OrderByExpr> {

@@ -3,18 +3,23 @@
 //! Both are decided from lists of what is known to be harmless, so a new function is assumed to
 //! do the worse.
 
+mod total;
+
 use datafusion::arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::expr::{ScalarFunction, WindowFunction};
+use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
-    BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ScalarFunctionArgs, WindowFrameUnits,
+    BinaryExpr, Expr, ExprSchemable, Operator, ScalarUDF, WindowFrameUnits,
     WindowFunctionDefinition,
 };
 use pivotwell_visit::TreeNode;
 
-use crate::aggregates::{MAX_FLOAT, MIN_FLOAT, is_exact_aggregate};
-use crate::functions::{Attempt, as_cast, is_plain_numeric, operator_of};
+pub use self::total::{TOTAL_FUNCTIONS, TOTAL_GIVEN_POSITIONS};
+use crate::aggregates::{DISTINCT_ITEMS, PICK, is_exact_aggregate};
+use crate::barrier::LEAKPROOF_FUNCTIONS;
+use crate::functions::{Attempt, SORT_LIST, SORT_RECORDS, as_cast, is_plain_numeric, operator_of};
+use crate::typing::type_has_spellings;
 
 /// The operands and the operator of a call that stands for arithmetic.
 pub fn checked_operation(expr: &Expr) -> Option<(&Expr, Operator, &Expr)> {
@@ -42,59 +47,33 @@ const ORDERLESS_AGGREGATES: &[&str] = &[
 /// Window functions that give all ties the same value.
 const TIE_BLIND_WINDOWS: &[&str] = &["cume_dist", "dense_rank", "percent_rank", "rank"];
 
-/// Scalar functions that have a result for all arguments of the right types.
-const TOTAL_FUNCTIONS: &[&str] = &[
+/// Scalar functions that fail for no arguments but extreme ones, and are not known to be [total].
+const HARMLESS_FUNCTIONS: &[&str] = &[
     "__at_least_zero",
-    "__character",
     "__fields_with_spaces",
-    "__first_present",
-    "__float_bits",
-    "__of_float_bits",
     "__range_key",
-    "__round_number",
+    "__row_id",
     "__trim_items",
     "__trimmed",
-    "__varying",
     "__with_spaces",
     "__with_widths",
     "any_item",
-    "array_has",
     "array_has_all",
     "array_has_any",
     "array_extents",
     "array_includes",
-    "array_item",
     "array_length",
     "ascii",
     "bit_length",
-    "btrim",
     "cardinality",
     "ceil",
-    "character_length",
-    "coalesce",
-    "concat",
-    "concat_ws",
-    "contains",
-    "ends_with",
     "float_round",
     "float_signum",
     "float_trunc",
     "floor",
-    "get_field",
-    "greatest",
     "initcap",
-    "interval_span",
     "isnan",
     "iszero",
-    "least",
-    "left",
-    "lower",
-    "ltrim",
-    "make_array",
-    "md5",
-    "named_struct",
-    "negate_float",
-    "nullif",
     "numeric_ceil",
     "numeric_floor",
     "numeric_round",
@@ -102,26 +81,20 @@ const TOTAL_FUNCTIONS: &[&str] = &[
     "numeric_trunc",
     "nvl",
     "octet_length",
-    "order_key",
     "print",
-    "random",
-    "replace",
     "reverse",
-    "right",
-    "rtrim",
-    "starts_with",
-    "strpos",
+    "sort_list",
+    "sort_records",
     "struct",
     "to_text",
     "translate",
     "try_cast_number",
-    "upper",
     "uuid",
 ];
 
-/// Scalar functions that fail only for a bad option, such as a unit, a pattern or a length, with
+/// Scalar functions that are as harmless but for a bad option, such as a unit, a pattern or a length, with
 /// the position of the one argument that is not an option.
-const TOTAL_GIVEN_OPTIONS: &[(&str, usize)] = &[
+const HARMLESS_GIVEN_OPTIONS: &[(&str, usize)] = &[
     ("date_part", 1),
     ("date_trunc", 1),
     ("extract", 1),
@@ -135,13 +108,50 @@ const TOTAL_GIVEN_OPTIONS: &[(&str, usize)] = &[
     ("time_subtract", 0),
 ];
 
-pub fn is_volatile(expr: &Expr) -> bool {
-    expr.is_volatile()
+pub fn is_volatile(expr: &Expr, input: &DFSchema) -> bool {
+    has_volatile_function(expr)
         || match expr {
+            Expr::AggregateFunction(call) if call.func == *PICK => {
+                !call.params.args[0].get_type(input).is_ok_and(|it| !type_has_spellings(&it))
+            }
             Expr::AggregateFunction(call) => !is_orderless(call.func.name()),
             Expr::WindowFunction(call) => sees_order_of_ties(call),
             _ => false,
         }
+}
+
+/// Whether it can answer differently twice, even for the same rows in the same order.
+pub fn has_volatile_function(expr: &Expr) -> bool {
+    expr.is_volatile() || crate::algebra::contains(expr, crate::functions::is_row_id)
+}
+
+/// Whether `call` lists the values of a group, and only their order can vary.
+pub fn is_unordered_list(call: &Expr) -> bool {
+    !has_volatile_function(call)
+        && matches!(call, Expr::AggregateFunction(call)
+            if call.func.name() == "array_agg" || call.func == *DISTINCT_ITEMS)
+}
+
+/// Whether `expr` reads only the sorted items of `list`. Items that are equal and not the same, as 1.0 and
+/// 1.00 are, would stay in the order of their rows.
+pub fn reads_only_sorted(expr: &Expr, list: &Expr, list_type: &DataType) -> bool {
+    let DataType::List(item) = list_type else { return false };
+    let sorts_all = |function: &ScalarUDF| match item.data_type() {
+        DataType::Struct(keys) if function.name() == SORT_RECORDS.name() => {
+            !keys.iter().any(|key| type_has_spellings(key.data_type()))
+        }
+        item => function.name() == SORT_LIST.name() && !type_has_spellings(item),
+    };
+    let search = expr.apply(|part| {
+        Ok(match part {
+            Expr::ScalarFunction(call) if sorts_all(&call.func) && call.args[0] == *list => {
+                TreeNodeRecursion::Jump
+            }
+            _ if part == list => TreeNodeRecursion::Stop,
+            _ => TreeNodeRecursion::Continue,
+        })
+    });
+    matches!(search, Ok(TreeNodeRecursion::Continue | TreeNodeRecursion::Jump))
 }
 
 fn is_orderless(aggregate: &str) -> bool {
@@ -165,72 +175,15 @@ pub fn is_fallible(expr: &Expr, input: &DFSchema) -> bool {
     has_unattempted(expr, |node| can_raise(node, input))
 }
 
-/// Like [`is_fallible`], but counts the errors that are too rare to be worth a slower plan. They are
-/// worth it in a view that hides rows, where an error tells of the row.
+/// Like [`is_fallible`], but trusts only what is [total]. The rarest error is worth a slower plan in a
+/// view that hides rows, where it tells of the row.
 pub fn can_ever_fail(expr: &Expr, input: &DFSchema) -> bool {
-    has_unattempted(expr, |node| Ok(can_raise(node, input)? || rarely_raises(node, input)?))
+    has_unattempted(expr, |node| Ok(!total::is_total(node, input)?))
 }
 
-fn rarely_raises(node: &Expr, input: &DFSchema) -> Result<bool> {
-    Ok(match node {
-        _ if checked_operation(node).is_some() => true,
-        Expr::Like(like) => !is_literal(&like.pattern),
-        Expr::AggregateFunction(call) => {
-            total_can_overflow(call.func.name(), &call.params.args, &node.get_type(input)?, input)?
-        }
-        Expr::WindowFunction(call)
-            if let WindowFunctionDefinition::AggregateUDF(aggregate) = &call.fun =>
-        {
-            total_can_overflow(aggregate.name(), &call.params.args, &node.get_type(input)?, input)?
-        }
-        Expr::ScalarFunction(call)
-            if TOTAL_GIVEN_OPTIONS.iter().any(|(name, _)| *name == call.name()) =>
-        {
-            !accepts_options(call, input)?
-        }
-        _ => false,
-    })
-}
-
-/// The sum of a `numeric` of up to so many digits needs more than 10^15 rows to overflow.
-const SUMMABLE_DIGITS: u8 = DECIMAL128_MAX_PRECISION - 15;
-
-/// Whether an aggregate can find a value that its `result` type does not hold.
-fn total_can_overflow(
-    name: &str,
-    args: &[Expr],
-    result: &DataType,
-    input: &DFSchema,
-) -> Result<bool> {
-    let only_picks = ["min", "max", MIN_FLOAT.name(), MAX_FLOAT.name()];
-    if only_picks.contains(&name) || result.is_integer() {
-        return Ok(false);
-    }
-    let Some(value) = args.first().filter(|_| is_exact_aggregate(name) && !result.is_floating())
-    else {
-        return Ok(result.is_floating());
-    };
-    Ok(digits(&value.get_type(input)?)
-        .is_none_or(|it| it.whole + it.decimals > i16::from(SUMMABLE_DIGITS)))
-}
-
-/// Tries the call's constants on one value. A bad option fails for every row that meets the call, and so
-/// tells whether any row does.
-fn accepts_options(call: &ScalarFunction, input: &DFSchema) -> Result<bool> {
-    let sample = |arg: &Expr| match arg.as_literal() {
-        Some(option) => Ok(option.clone()),
-        None => ScalarValue::new_default(&arg.get_type(input)?),
-    };
-    let args = call.args.iter().map(|arg| sample(arg).map(ColumnarValue::Scalar));
-    let arg_fields = call.args.iter().map(|arg| Ok(arg.to_field(input)?.1));
-    let outcome = call.func.invoke_with_args(ScalarFunctionArgs {
-        args: args.collect::<Result<_>>()?,
-        arg_fields: arg_fields.collect::<Result<_>>()?,
-        number_rows: 1,
-        return_field: Expr::ScalarFunction(call.clone()).to_field(input)?.1,
-        config_options: Default::default(),
-    });
-    Ok(outcome.is_ok())
+/// Whether what lies beneath the NULLs of its flat arguments can change neither its result nor its error.
+pub fn ignores_null_slots(function: &ScalarUDF) -> bool {
+    LEAKPROOF_FUNCTIONS.contains(&function.name()) || operator_of(function).is_some()
 }
 
 /// Whether a part outside every [`Attempt`] passes the test, or cannot be tested.
@@ -266,8 +219,9 @@ fn can_raise(node: &Expr, input: &DFSchema) -> Result<bool> {
                 let mut args = call.args.iter().enumerate();
                 name == call.name() && args.all(|(at, arg)| at == subject || is_literal(arg))
             };
-            !TOTAL_FUNCTIONS.contains(&call.name())
-                && !TOTAL_GIVEN_OPTIONS.iter().any(options_are_fixed)
+            !total::is_total_function(call.name())
+                && !HARMLESS_FUNCTIONS.contains(&call.name())
+                && !HARMLESS_GIVEN_OPTIONS.iter().any(options_are_fixed)
         }
         Expr::AggregateFunction(call) => !is_orderless(call.func.name()),
         Expr::HigherOrderFunction(_) => true,

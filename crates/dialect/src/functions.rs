@@ -29,10 +29,11 @@ mod strings;
 mod text;
 pub mod time;
 
-use std::hash::{Hash, Hasher};
+use std::hash::{BuildHasher, Hash, Hasher, RandomState};
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt64Array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, UInt64Array};
 use datafusion::arrow::compute::kernels::zip::zip;
 use datafusion::arrow::compute::{is_not_null, max, partition, take};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
@@ -107,9 +108,9 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         .chain(kinds::ALL)
         .chain(regex::ALL)
         .chain(strings::ALL)
-        .chain([&COALESCE, &UNTYPED, &TO_CHARACTER]);
+        .chain([&COALESCE, &UNTYPED, &OF_ARRAY, &TO_CHARACTER]);
     let all = all.chain([&PROVISIONAL, &LISTS, &WITH_SPACES, &TRIM_ITEMS, &TO_VARYING]);
-    let all = all.chain([&RANGE_KEY, &NUMERIC_SERIES]);
+    let all = all.chain([&RANGE_KEY, &NUMERIC_SERIES, &ROW_ID]);
     let all = all.chain([&crate::aggregates::SPREAD, &crate::aggregates::ZERO_LIKE]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())
@@ -196,6 +197,27 @@ pub fn is_round_number(expr: &Expr) -> bool {
     matches!(expr, Expr::ScalarFunction(call) if call.func == *ROUND_NUMBER)
 }
 
+/// `__row_id(column)` is a number that no other row has. It holds the items of one row's list together in a sort.
+///
+/// Nothing else reads it, so no rewrite has to treat it as volatile. The planner must: a slice that is
+/// computed again has other numbers.
+pub static ROW_ID: Function = LazyLock::new(|| {
+    // Each process counts from a random place among 2^63.
+    static NEXT: LazyLock<AtomicI64> =
+        LazyLock::new(|| AtomicI64::new(RandomState::new().hash_one(0) as i64 >> 1));
+    let kernel = |args: &[ArrayRef], _: &DataType| {
+        let rows = args[0].len() as i64;
+        let first = NEXT.fetch_add(rows, Ordering::Relaxed);
+        Ok(Arc::new(Int64Array::from_iter_values(first..first + rows)) as ArrayRef)
+    };
+    let definition = Definition::new("__row_id", as_given, |_| Ok(DataType::Int64), kernel);
+    Definition { is_strict: false, ..definition }.build()
+});
+
+pub fn is_row_id(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if call.func == *ROW_ID)
+}
+
 /// Stands for several columns on either side of `IN`, until the subquery has become a join.
 pub static ROW: Function = LazyLock::new(|| {
     let definition = Definition::new(
@@ -224,6 +246,12 @@ pub static UNTYPED: Function = LazyLock::new(|| {
         |_| Ok(DataType::Null),
         |_, _| plan_err!("a constant has no type"),
     )
+});
+
+/// `__of_array(NULL)` ends the list of an `IN` that was written `= ANY (ARRAY[…])`, whose items meet in another
+/// type. It is in no typed plan.
+pub static OF_ARRAY: Function = LazyLock::new(|| {
+    define("__of_array", as_given, |_| Ok(DataType::Null), |_, _| plan_err!("a list has no type"))
 });
 
 /// `__provisional(value)` is `value`, with the [type](type_as_written) that the planner can compute with.

@@ -7,7 +7,9 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DFSchemaRef, Result};
 use datafusion::logical_expr::utils::split_conjunction_owned;
-use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan, Operator, lit, when};
+use datafusion::logical_expr::{
+    Case, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, lit, when,
+};
 use pivotwell_visit::{PlanWalks, TreeNode};
 
 use crate::algebra::{
@@ -83,12 +85,14 @@ fn can_fail_on_a_row(operand: &Expr) -> bool {
 /// A subquery becomes a join, which is computed for every outer row. So the conditions under which
 /// it was written are repeated around whatever it computes from an outer row, and could fail on.
 pub fn guard_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
-    if !any_node(&plan, |node| mentions(node, is_subquery)) {
+    if !any_node(&plan, |node| mentions(node, |it| is_subquery(it) || is_outer(it))) {
         return Ok(plan);
     }
     let guarded = plan.transform_up_with_subqueries_dyn(&mut |node| {
+        let is_correlated = matches!(node, LogicalPlan::Filter(_)) && mentions(&node, is_outer);
+        let node = if is_correlated { map_exprs(node, guard_keys)? } else { node };
         if !mentions(&node, is_subquery) {
-            return Ok(Transformed::no(node));
+            return Ok(Transformed::new_transformed(node, is_correlated));
         }
         // A `WHERE` tests its other conjuncts before any subquery.
         let is_where = matches!(node, LogicalPlan::Filter(_));
@@ -97,6 +101,22 @@ pub fn guard_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
         map_exprs(node, |expr| guards.apply(expr, is_where)).map(Transformed::yes)
     });
     Ok(guarded?.data)
+}
+
+/// What a subquery's condition computes from the outer row becomes the key of a join. So the earlier
+/// conjuncts that test only that row are repeated around it.
+fn guard_keys(condition: Expr) -> Result<Expr> {
+    let is_of_outer_row = |it: &Expr| contains(it, is_outer) && !it.any_column_refs();
+    let (mut guards, mut conjuncts) = (vec![], vec![]);
+    for conjunct in split_conjunction_owned(condition) {
+        let guard = balanced(guards.clone(), Expr::and).filter(|_| conjunct.any_column_refs());
+        guards.extend(repeatable(&conjunct).filter(is_of_outer_row));
+        conjuncts.push(match guard {
+            Some(guard) => protected(conjunct, &guard, is_of_outer_row)?,
+            None => conjunct,
+        });
+    }
+    Ok(balanced(conjuncts, Expr::and).unwrap_or(lit(true)))
 }
 
 struct Guards<'a> {
@@ -176,13 +196,7 @@ impl Guards<'_> {
     }
 
     fn protect_subquery(&self, mut expr: Expr) -> Result<Expr> {
-        let (operand, subquery) = match &mut expr {
-            Expr::ScalarSubquery(subquery) => (None, subquery),
-            Expr::Exists(test) => (None, &mut test.subquery),
-            Expr::InSubquery(test) => (Some(&mut test.expr), &mut test.subquery),
-            Expr::SetComparison(test) => (Some(&mut test.expr), &mut test.subquery),
-            _ => return Ok(expr),
-        };
+        let Some((operand, subquery)) = parts_of_subquery(&mut expr) else { return Ok(expr) };
         let Some(guard) = balanced(self.conditions.clone(), Expr::and) else { return Ok(expr) };
         if let Some(operand) = operand {
             **operand = protected(std::mem::take(operand), &guard, Expr::any_column_refs)?;
@@ -202,6 +216,17 @@ impl Guards<'_> {
     }
 }
 
+/// The value that is looked up in it, if any, and the subquery.
+fn parts_of_subquery(expr: &mut Expr) -> Option<(Option<&mut Box<Expr>>, &mut Subquery)> {
+    match expr {
+        Expr::ScalarSubquery(subquery) => Some((None, subquery)),
+        Expr::Exists(test) => Some((None, &mut test.subquery)),
+        Expr::InSubquery(test) => Some((Some(&mut test.expr), &mut test.subquery)),
+        Expr::SetComparison(test) => Some((Some(&mut test.expr), &mut test.subquery)),
+        _ => None,
+    }
+}
+
 /// Guards what a subquery computes from the outer row. Inside a `LATERAL` item of the subquery, a
 /// reference means first of all one of the `nearer` tables, to the left of that item.
 #[recursive::recursive]
@@ -218,6 +243,21 @@ fn protect_plan(
             LogicalPlan::Join(join)
         }
         other => map_inputs(other, |input| protect_plan(input, conditions, nearer))?,
+    };
+    let plan = match mentions(&plan, is_subquery) {
+        true => {
+            let beside = [nearer, &[input_schema(&plan)?]].concat();
+            let protect = |mut part: Expr| {
+                let Some((_, inner)) = parts_of_subquery(&mut part) else {
+                    return Ok(Transformed::no(part));
+                };
+                let rows = take(std::mem::take(&mut inner.subquery));
+                inner.subquery = protect_plan(rows, conditions, &beside)?.into();
+                Ok(Transformed::yes(part))
+            };
+            map_exprs(plan, |expr| Ok(expr.transform_down(protect)?.data))?
+        }
+        false => plan,
     };
     let is_near = |part: &Expr| nearer.iter().any(|table| reference_to(part, table).is_some());
     let leaves = |part: &Expr| is_outer(part) && !is_near(part);

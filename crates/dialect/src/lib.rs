@@ -54,8 +54,8 @@ pub use deferral::defer_errors;
 pub use empty::assume_empty;
 pub use error::{raise, to_error};
 pub use functions::{
-    Attempt, CHECK_UNIQUE, CHECKED, FIT_DIGITS, FIT_LENGTH, FIT_SCALE, Json, PROVISIONAL,
-    PROVISIONAL_NUMERIC, TO_CHARACTER, UUID, array_items, as_cast, cut_to, float_text,
+    Attempt, CHECK_UNIQUE, CHECKED, FIT_DIGITS, FIT_LENGTH, FIT_SCALE, Json, NAMED_CAST,
+    PROVISIONAL, PROVISIONAL_NUMERIC, TO_CHARACTER, UUID, array_items, as_cast, cut_to, float_text,
     has_dimensions, holds_plain_numeric, is_internal, is_number, is_plain_numeric, is_round_number,
     is_row, moved_range_keys, operator_of, padded_width, plain_numeric, print, provisional_type,
     quote_name, read_bytea, with_dimensions, written_cast,
@@ -81,7 +81,7 @@ pub use typing::{
     with_own_spaces, with_spaces,
 };
 pub use views::{
-    Definition, Relations, SealedViews, StoredView, UsedViews, relations_of_view, table_name,
-    with_names_lowered,
+    Definition, Relations, SealedViews, StoredView, UsedViews, keep_names_and_types,
+    nest_after_natural_joins, relations_of_view, table_name, with_names_lowered,
 };
 pub use with::computed_once;

@@ -5,7 +5,9 @@
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::sql::sqlparser::ast::{Expr, Ident, SelectItem, SetExpr, TrimWhereField};
+use datafusion::sql::sqlparser::ast::{
+    AccessExpr, BinaryOperator, Expr, Ident, SelectItem, SetExpr, TrimWhereField,
+};
 
 const POSITION_MARK: char = '\u{2032}';
 
@@ -95,10 +97,17 @@ fn strong_name(expr: &Expr) -> Option<String> {
         | Expr::Collate { expr: inner, .. } => {
             return strong_name(inner);
         }
-        Expr::CompoundFieldAccess { root, .. } => return strong_name(root),
+        Expr::CompoundFieldAccess { root, access_chain } => {
+            let last_name = access_chain.iter().rev().find_map(|access| match access {
+                AccessExpr::Dot(name) => strong_name(name),
+                AccessExpr::Subscript(_) => None,
+            });
+            return last_name.or_else(|| strong_name(root));
+        }
         Expr::Case { else_result, .. } => return strong_name(else_result.as_ref()?),
         Expr::Subquery(query) => return first_name(&query.body),
         Expr::Exists { negated: false, .. } => "exists",
+        Expr::BinaryOp { op: BinaryOperator::Overlaps, .. } => "overlaps",
         Expr::Extract { .. } => "extract",
         Expr::Substring { shorthand: true, .. } => "substr",
         Expr::Substring { .. } => "substring",
@@ -137,7 +146,11 @@ fn weak_name(expr: &Expr) -> Option<String> {
         _ => return None,
     };
     let written = data_type.to_string().to_lowercase();
-    let name = match written.split(['(', '[']).next()? {
+    let (bare, rest) = written.split_once(['(', '[']).unwrap_or((&written, ""));
+    let precision = rest.split_once(')').and_then(|(digits, _)| digits.parse::<u8>().ok());
+    let name = match bare {
+        "float" if matches!(precision, Some(..=24)) => "float4",
+        "timestamp" if rest.contains("with time zone") => "timestamptz",
         "smallint" => "int2",
         "int" | "integer" => "int4",
         "bigint" => "int8",

@@ -78,7 +78,7 @@ fn run_passes(state: &SessionState, plan: LogicalPlan, shows_zeros: bool) -> Res
             .and_then(subquery::unnest)
             .and_then(|plan| check_plan(&plan).map(|()| plan))
             .and_then(|plan| simplifier.plan(plan))
-            .and_then(|plan| isolate_views(plan, &|view| finish(view, &HashSet::new())))
+            .and_then(|plan| isolate_views(plan, state, &|view| finish(view, &HashSet::new())))
             .and_then(|(plan, fallible_columns)| finish(plan, &fallible_columns))
     });
     plan.map_err(to_error)

@@ -1,10 +1,8 @@
-//! Text to statements, with PostgreSQL's precedence of operators.
-//!
-//! The parser lets `IS DISTINCT FROM` swallow everything to its right, and binds `^`, `||`, `&`,
-//! `IN`, `BETWEEN` and `LIKE` differently. Parentheses are nodes of their own, so the tree can be
-//! rotated into shape.
+//! Text to statements, grouped as PostgreSQL groups them.
 
 mod constants;
+mod joins;
+mod precedence;
 mod steps;
 mod tokens;
 
@@ -13,15 +11,14 @@ use std::mem;
 use std::ops::ControlFlow;
 
 use datafusion::sql::parser::{DFParserBuilder, Statement};
-use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, Expr, UnaryOperator, Value, VisitorMut,
-};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, Value, VisitorMut};
 use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
 use pivotwell_protocol::{Error, Result};
 use pivotwell_visit::VisitMut;
 
+pub use self::precedence::ESCAPE;
 use self::steps::Counted;
-use self::tokens::{MATERIALIZED, UNLISTED, respell};
+use self::tokens::{COLLATED, MATERIALIZED, UNLISTED, respell};
 pub use self::tokens::{tokenize, tokens_until_error};
 use crate::accepted::{self, Keywords};
 use crate::algebra::balanced;
@@ -45,7 +42,7 @@ pub fn parse_unlocated(sql: &str) -> Result<Vec<Statement>> {
 }
 
 fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
-    let mut tokens = respell(constants::join_constants(tokens)?)?;
+    let mut tokens = joins::bracket_nested(respell(constants::join_constants(tokens)?)?);
     crate::sampling::respell_seeds(&mut tokens);
     let keywords = Keywords::of(&tokens);
     limits::check_types(&tokens)?;
@@ -60,7 +57,7 @@ fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
     }
     let mut statements = parsed.map_err(to_error)?;
     for statement in statements.iter_mut().filter_map(standard_part) {
-        let _ = statement.visit(&mut Precedence);
+        let _ = statement.visit(&mut Collations);
         let _ = statement.visit(&mut Balance);
         let _ = statement.visit(&mut Materialized);
         limits::check(&*statement)?;
@@ -118,91 +115,36 @@ impl VisitorMut for Materialized {
     }
 }
 
-struct Precedence;
+/// Drops the casts that [`respell`] has made of collations. Only a bare name or number keeps one, with
+/// which it is an expression as a key, and no item of the select list.
+struct Collations;
 
-impl VisitorMut for Precedence {
+impl VisitorMut for Collations {
     type Break = Infallible;
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
-        rotate(expr);
+        if let Expr::Cast { expr: operand, data_type: ast::DataType::Custom(name, _), .. } = expr
+            && name.0[0].as_ident().is_some_and(|it| it.value == COLLATED)
+        {
+            let may_name_item = match unbracketed(operand) {
+                Expr::Value(constant) => matches!(constant.value, Value::Number(..)),
+                other => matches!(other, Expr::Identifier(_)),
+            };
+            let (operand, collation) = (take(operand), ast::Ident::with_quote('"', "C").into());
+            *expr = match may_name_item {
+                true => Expr::Collate { expr: Box::new(operand), collation },
+                false => operand,
+            };
+        }
         ControlFlow::Continue(())
     }
 }
 
-/// Sinks an operator below the operands that should have bound more loosely than it.
-fn rotate(expr: &mut Expr) {
-    let Some(own) = precedence(expr) else { return };
-    let is_infix = |operand: &mut Expr| operands(operand).0.is_some();
-    let looser = |operand: &Expr, or_equal: bool| {
-        precedence(operand).is_some_and(|p| p < own || (or_equal && p == own))
-    };
-    if let (Some(left), _) = operands(expr)
-        && looser(left, false)
-        && matches!(operands(left), (Some(_), Some(_)))
-    {
-        let mut top = take(left);
-        if let (_, Some(inner)) = operands(&mut top) {
-            *left = take(inner);
-            *inner = take(expr);
-            rotate(inner);
-        }
-        *expr = top;
-        rotate(expr);
-    } else if let (_, Some(right)) = operands(expr)
-        && looser(right, true)
-        && is_infix(right)
-    {
-        let mut top = take(right);
-        if let (Some(inner), _) = operands(&mut top) {
-            *right = take(inner);
-            *inner = take(expr);
-            rotate(inner);
-        }
-        *expr = top;
+pub fn unbracketed(mut expr: &Expr) -> &Expr {
+    while let Expr::Nested(inner) = expr {
+        expr = inner;
     }
-}
-
-fn operands(expr: &mut Expr) -> (Option<&mut Expr>, Option<&mut Expr>) {
-    match expr {
-        Expr::BinaryOp { left, right, .. }
-        | Expr::IsDistinctFrom(left, right)
-        | Expr::IsNotDistinctFrom(left, right) => (Some(left), Some(right)),
-        Expr::Between { expr, high: last, .. }
-        | Expr::Like { expr, pattern: last, .. }
-        | Expr::ILike { expr, pattern: last, .. }
-        | Expr::SimilarTo { expr, pattern: last, .. } => (Some(expr), Some(last)),
-        Expr::InList { expr, .. } | Expr::InSubquery { expr, .. } => (Some(expr), None),
-        Expr::UnaryOp { expr, .. } => (None, Some(expr)),
-        _ => (None, None),
-    }
-}
-
-fn precedence(expr: &Expr) -> Option<u8> {
-    use BinaryOperator::*;
-    Some(match expr {
-        Expr::BinaryOp { op: Or, .. } => 1,
-        Expr::BinaryOp { op: And, .. } => 2,
-        Expr::UnaryOp { op: UnaryOperator::Not, .. } => 3,
-        Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..) => 4,
-        Expr::BinaryOp { op: Eq | NotEq | Lt | LtEq | Gt | GtEq, .. } => 5,
-        Expr::Between { .. } | Expr::InList { .. } | Expr::InSubquery { .. } => 6,
-        Expr::Like { .. } | Expr::ILike { .. } | Expr::SimilarTo { .. } => 6,
-        Expr::BinaryOp {
-            op: PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch,
-            ..
-        } => 6,
-        Expr::BinaryOp {
-            op: PGLikeMatch | PGILikeMatch | PGNotLikeMatch | PGNotILikeMatch,
-            ..
-        } => 6,
-        Expr::BinaryOp { op: StringConcat | BitwiseAnd | BitwiseOr, .. } => 7,
-        Expr::BinaryOp { op: AtArrow | ArrowAt | PGOverlap, .. } => 7,
-        Expr::BinaryOp { op: PGBitwiseShiftLeft | PGBitwiseShiftRight, .. } => 7,
-        Expr::BinaryOp { op: Plus | Minus, .. } => 8,
-        Expr::BinaryOp { op: Multiply | Divide | Modulo, .. } => 9,
-        Expr::BinaryOp { op: BitwiseXor, .. } => 10,
-        _ => return None,
-    })
+    expr
 }
 
 /// Tools write chains of thousands of `OR`s, which need not count as nesting.

@@ -20,14 +20,22 @@ use crate::with::reconcile_with_queries;
 ///
 /// Its types are provisional until it is optimized, and its columns are called what
 /// [`crate::column_names`] says.
-pub async fn plan(state: &SessionState, statement: Statement) -> Result<LogicalPlan> {
+pub async fn plan(state: &SessionState, mut statement: Statement) -> Result<LogicalPlan> {
     let mut planning = pin!(async {
-        match attempt(state, statement.clone(), SeriesColumn::Alias).await {
-            Err(error) if error.state == SqlState::UNDEFINED_COLUMN => {
-                attempt(state, statement, SeriesColumn::Value).await.or(Err(error))
+        let readings = standard_part(&mut statement).map(|it| SeriesColumn::readings(it));
+        let mut error = Error::internal("a statement has no reading");
+        for &reading in readings.unwrap_or(&[SeriesColumn::Alias]) {
+            let is_last_resort = reading == SeriesColumn::Value;
+            if is_last_resort && error.state != SqlState::UNDEFINED_COLUMN {
+                break;
             }
-            planned => planned,
+            match attempt(state, statement.clone(), reading).await {
+                Err(_) if is_last_resort => {}
+                Err(own) => error = own,
+                planned => return planned,
+            }
         }
+        Err(error)
     });
     poll_fn(|context| with_deep_stack(|| planning.as_mut().poll(context))).await
 }

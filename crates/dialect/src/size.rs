@@ -22,6 +22,7 @@ use pivotwell_protocol::{Bytes, Error, SqlState};
 
 static BATCH_BYTES: AtomicUsize = AtomicUsize::new(4 << 20);
 static ROW_BYTES: AtomicUsize = AtomicUsize::new(4 << 20);
+static PORTABLE_ROW_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 
 pub fn set_limits(batch_bytes: usize, row_bytes: usize) {
     BATCH_BYTES.store(batch_bytes, Relaxed);
@@ -49,6 +50,15 @@ pub fn batch_limit() -> usize {
 
 pub fn row_limit() -> usize {
     ROW_BYTES.load(Relaxed)
+}
+
+pub fn set_portable_row_limit(row_bytes: usize) {
+    PORTABLE_ROW_BYTES.store(row_bytes, Relaxed);
+}
+
+/// The largest row that every worker of the cluster can read.
+pub fn portable_row_limit() -> usize {
+    PORTABLE_ROW_BYTES.load(Relaxed).min(row_limit())
 }
 
 /// Fails if so many rows may not have so many bytes.

@@ -38,14 +38,12 @@ pub fn rewrite(statement: &mut Statement, series: SeriesColumn) -> Result<()> {
         exprs::with_final_numerics(table);
     }
     let Some(statement) = crate::parse::standard_part(statement) else { return Ok(()) };
-    let mut rewriter = Rewriter { series, names_series: tables::names_series(&*statement) };
+    let mut rewriter = Rewriter { series };
     statement.visit(&mut rewriter).break_value().map_or(Ok(()), Err)
 }
 
 struct Rewriter {
     series: SeriesColumn,
-    /// Whether the statement reads a column that is called `generate_series`.
-    names_series: bool,
 }
 
 impl VisitorMut for Rewriter {
@@ -76,7 +74,7 @@ impl VisitorMut for Rewriter {
     }
 
     fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
-        tables::name_only_column(table, self.series, self.names_series);
+        tables::name_only_column(table, self.series);
         if let TableFactor::Table { args: Some(args), .. } = table {
             args.args.iter_mut().for_each(exprs::in_nanoseconds)
         }

@@ -8,6 +8,7 @@ mod arithmetic;
 mod composite;
 mod declared;
 mod expr;
+mod first_rounds;
 mod floats;
 mod idle_casts;
 mod implicit;
@@ -20,6 +21,7 @@ mod recursion;
 mod sets;
 mod shown;
 mod text;
+mod text_lists;
 mod text_types;
 mod time;
 mod unify;
@@ -45,7 +47,7 @@ pub use self::declared::{declared_type, declared_types, have_modifiers};
 pub use self::expr::{coerce, compare, convert, has_order};
 pub use self::idle_casts::without_idle_casts;
 pub use self::implicit::is_quoted;
-pub use self::keys::field_has_spellings;
+pub use self::keys::{field_has_spellings, type_has_spellings};
 pub use self::numbers::is_integer_series;
 pub use self::order::{keep as keep_order, keep_past_mark as keep_order_past_mark};
 pub use self::parameters::ParameterTypes;
@@ -55,7 +57,8 @@ use crate::algebra::{
     any_node, columns, contains, map_exprs, map_inputs, named, project, refresh, take,
 };
 use crate::functions::{
-    DIMENSIONS, NAMED_CAST, Number, PROVISIONAL, ROW, TEXT, TO_NUMERIC, TYPED, UNTYPED, failure,
+    DIMENSIONS, NAMED_CAST, Number, OF_ARRAY, PROVISIONAL, ROW, TEXT, TO_NUMERIC, TYPED, UNTYPED,
+    failure,
 };
 use crate::local_time::{is_instant, read_instants};
 use crate::simplify::Simplifier;
@@ -81,8 +84,14 @@ pub fn resolve(
 pub fn of_parameters(plan: LogicalPlan, simplifier: &Simplifier) -> ParameterTypes {
     let parameters = Some(ParameterTypes::default());
     let mut typing = Typing { parameters, ..Typing::new(simplifier) };
-    let _ = typing.plan(plan);
-    typing.parameters.unwrap_or_default().provisional()
+    let texts_can_differ = text_types::can_differ(&plan);
+    let is_complete = typing.plan(plan).is_ok();
+    let mut found = typing.parameters.unwrap_or_default().provisional();
+    found.is_complete = is_complete;
+    if texts_can_differ && !is_complete {
+        (found.texts_differ, found.reads_char) = (true, true);
+    }
+    found
 }
 
 /// The final type of an expression that reads no column and no subquery.
@@ -226,6 +235,13 @@ impl<'a> Typing<'a> {
         typed
     }
 
+    fn unshown<T>(&mut self, part: impl FnOnce(&mut Self) -> T) -> T {
+        let was_shown = std::mem::take(&mut self.is_shown);
+        let typed = part(self);
+        self.is_shown = was_shown;
+        typed
+    }
+
     fn node(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let plan = match plan {
             LogicalPlan::Join(join) => self.join_inputs(join)?,
@@ -241,6 +257,16 @@ impl<'a> Typing<'a> {
             LogicalPlan::Aggregate(node) if sets::calls_grouping(&node) => {
                 // Its shifts and masks have their types, which no `numeric` may take the place of.
                 return refresh(map_inputs(sets::resolve_grouping(node)?, |it| self.plan(it))?);
+            }
+            groups @ LogicalPlan::Aggregate(_) => {
+                self.unshown(|typing| map_inputs(groups, |input| typing.plan(input)))?
+            }
+            LogicalPlan::Limit(ref node)
+                if self.parameters.is_none()
+                    && order::reads_rounds(&node.input)
+                    && let LogicalPlan::Limit(typed) = self.limit(node.clone())? =>
+            {
+                map_inputs(plan, |_| self.plan(first_rounds::input_of(&typed)?))?
             }
             other => map_inputs(other, |input| self.plan(input))?,
         };
@@ -265,7 +291,7 @@ impl<'a> Typing<'a> {
                 return if has_grown { project(typed, own) } else { Ok(typed) };
             }
             _ if computed_once(&plan).is_some() => {
-                return order::keep_past_mark(self.exprs(plan)?);
+                return order::keep_for_readers(self.exprs(plan)?);
             }
             LogicalPlan::Unnest(_) => self.exprs(plan).and_then(text_types::unnested),
             _ => self.exprs(plan),
@@ -280,7 +306,11 @@ impl<'a> Typing<'a> {
         }
         let breaks_ties = matches!(&plan, LogicalPlan::Sort(sort) if sort.expr.len() > 1);
         let schema = input_schema(&plan)?;
-        refresh(map_exprs(plan, |expr| match self.expr(expr, &schema)? {
+        let mut typed = |expr| match expr {
+            Expr::AggregateFunction(_) => self.unshown(|typing| typing.expr(expr, &schema)),
+            _ => self.expr(expr, &schema),
+        };
+        refresh(map_exprs(plan, |expr| match typed(expr)? {
             predicate if is_predicate => expr::boolean(predicate, &schema),
             mut key if breaks_ties => floats::unsign_zero(&mut key, &schema).map(|()| key),
             value => Ok(value),
@@ -333,9 +363,7 @@ impl<'a> Typing<'a> {
         let enclosing = self.scopes.len();
         self.scopes.extend(scope.cloned());
         self.subqueries += 1;
-        let was_shown = std::mem::take(&mut self.is_shown);
-        let plan = self.plan(take(subquery.subquery))?;
-        self.is_shown = was_shown;
+        let plan = self.unshown(|typing| typing.plan(take(subquery.subquery)))?;
         self.subqueries -= 1;
         self.scopes.truncate(enclosing);
         Ok(Subquery { subquery: Arc::new(plan), outer_ref_columns: vec![], ..subquery })
@@ -355,7 +383,7 @@ impl<'a> Typing<'a> {
             expr = parameters.look_into(expr, schema);
         }
         let typed = self.part(expr, schema).unwrap_or(lit(ScalarValue::Null));
-        self.parameters.iter_mut().for_each(|parameters| parameters.look_back_at(&typed));
+        self.parameters.iter_mut().for_each(|parameters| parameters.look_back_at(&typed, schema));
         typed
     }
 
@@ -449,7 +477,9 @@ impl<'a> Typing<'a> {
                     false => call.args.swap_remove(0),
                 }
             }
+            Expr::ScalarFunction(call) if call.func == *OF_ARRAY => Expr::ScalarFunction(call),
             mut other => {
+                text_lists::prepare(&mut other, schema)?;
                 if let Expr::WindowFunction(call) = &mut other
                     && matches!(call.fun.name(), "lag" | "lead" | "nth_value")
                 {

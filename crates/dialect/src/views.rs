@@ -9,6 +9,7 @@
 //! This module finds the views in the syntax tree, and [`sealed`] plans them.
 
 mod columns;
+mod earlier;
 mod sealed;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -24,6 +25,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::{VisitMut, visit_relations};
 
+pub use self::earlier::{keep_names_and_types, nest_after_natural_joins};
 pub use self::sealed::{SealedViews, plan_behind};
 use crate::barrier::conceal;
 use crate::limits;
@@ -94,6 +96,10 @@ impl UsedViews {
         name_with_queries_within(query, 0)?;
         finder.replace_views(query)?;
         Ok(Self(finder.uses))
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.0.iter().map(|it| it.name.clone()).collect()
     }
 
     /// Their queries, each with whether it is hidden from the reader.

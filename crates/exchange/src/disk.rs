@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
 use arrow::datatypes::SchemaRef;
-use datafusion::common::Result;
+use datafusion::common::{DataFusionError, Result};
 use pivotwell_protocol::{Selection, SortBoundary};
 use tempfile::TempPath;
 
@@ -48,6 +48,19 @@ impl Folder {
     }
 
     pub fn write(&self, run: &Run, output: &StoredOutput, claim: Claim) -> Result<DiskRun> {
+        let (path, blocks) = match self.write_blocks(run, output, &claim) {
+            Err(DataFusionError::IoError(cause)) => return Err(claim.unwritable(&cause)),
+            other => other?,
+        };
+        Ok(DiskRun { file: Some((path, claim)), blocks, unwanted: self.unwanted.clone() })
+    }
+
+    fn write_blocks(
+        &self,
+        run: &Run,
+        output: &StoredOutput,
+        claim: &Claim,
+    ) -> Result<(TempPath, Box<[Block]>)> {
         let (file, path) =
             tempfile::Builder::new().prefix("run-").tempfile_in(&self.path)?.into_parts();
         let mut file = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
@@ -73,11 +86,7 @@ impl Folder {
             }
         }
         file.flush()?;
-        Ok(DiskRun {
-            file: Some((path, claim)),
-            blocks: blocks.into(),
-            unwanted: self.unwanted.clone(),
-        })
+        Ok((path, blocks.into()))
     }
 }
 
@@ -107,6 +116,11 @@ fn fence_after(before: Option<SortBoundary>, first: &SortBoundary) -> &[u8] {
 }
 
 impl DiskRun {
+    /// What it keeps in memory.
+    pub fn index_bytes(&self) -> usize {
+        self.blocks.iter().map(|block| size_of_val(block) + block.fence.len()).sum()
+    }
+
     /// The blocks that may hold selected rows.
     pub fn locate(&self, selection: &Selection) -> Range<usize> {
         let blocks = &self.blocks;

@@ -15,6 +15,7 @@
 //!
 //! There is no socket here. A transport implements [`Remote`] and serves [`OutputStore::reply`].
 
+mod bookkeeping;
 mod cursor;
 mod disk;
 mod flat;
@@ -31,6 +32,7 @@ mod store;
 mod wire;
 mod writer;
 
+pub use bookkeeping::{Bookkeeping, Entry as BookkeepingEntry};
 pub use flat::retyped;
 pub use frame::Frame;
 pub use reader::{ExchangeReadExec, ExchangeReader, Remote, STREAM_WINDOW_BYTES};

@@ -14,16 +14,17 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
-use datafusion::common::{DataFusionError, Result};
+use datafusion::common::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use parking_lot::Mutex;
 use pivotwell_protocol::{AttemptId, Bytes, Error, ExchangeId, QueryId, Rows, SqlState};
 
+use super::bookkeeping::{Bookkeeping, Entry};
 use super::disk::{DiskRun, Folder};
 use super::keys::KeyOrder;
 use super::packed::{GROUP_ROWS, Packed};
 use super::run::Run;
-use pivotwell_runtime::disk::{Disk, unwritable};
+use pivotwell_runtime::disk::Disk;
 
 /// So much of a store is filled with plain runs, which are quicker to write and to read.
 const PLAIN_DIVISOR: usize = 8;
@@ -37,6 +38,7 @@ pub struct OutputStore(Arc<Shared>);
 struct Shared {
     folder: Folder,
     disk: Arc<Disk>,
+    bookkeeping: Arc<Bookkeeping>,
     pool: Arc<dyn MemoryPool>,
     /// One for all runs, so that the pool sees the store as the one large consumer that it is.
     reservation: Arc<MemoryReservation>,
@@ -56,6 +58,8 @@ pub(super) struct StoredOutput {
     /// Set when the writer finishes.
     pub rows: OnceLock<Rows>,
     pub discarded: AtomicBool,
+    /// Its own, and one for each of its files.
+    pub entries: Mutex<Vec<Entry>>,
 }
 
 impl StoredOutput {
@@ -96,15 +100,17 @@ impl OutputStore {
         pool: Arc<dyn MemoryPool>,
         memory_limit: Bytes,
     ) -> pivotwell_protocol::Result<Self> {
-        Self::on_disk(folder, pool, memory_limit, Disk::new(Bytes(u64::MAX)))
+        let endless = Bytes(u64::MAX);
+        Self::on_disk(folder, pool, memory_limit, Disk::new(endless), Bookkeeping::new(endless))
     }
 
-    /// The same, with its files counted against the budget of `disk`.
+    /// The same, with its files counted against the budget of `disk`, and its entries charged.
     pub fn on_disk(
         folder: &Path,
         pool: Arc<dyn MemoryPool>,
         memory_limit: Bytes,
         disk: Arc<Disk>,
+        bookkeeping: Arc<Bookkeeping>,
     ) -> pivotwell_protocol::Result<Self> {
         let folder = Folder::open(folder).map_err(|cause| {
             Error::new(SqlState::IO_ERROR, format!("cannot prepare {}: {cause}", folder.display()))
@@ -112,11 +118,16 @@ impl OutputStore {
         Ok(Self(Arc::new(Shared {
             folder,
             disk,
+            bookkeeping,
             reservation: Arc::new(MemoryConsumer::new("stored outputs").register(&pool)),
             pool,
             memory_limit: memory_limit.0 as usize,
             outputs: Mutex::default(),
         })))
+    }
+
+    pub fn discard_output(&self, query: QueryId, attempt: AttemptId, exchange: ExchangeId) {
+        self.discard((query, attempt, exchange)..=(query, attempt, exchange));
     }
 
     /// Drops all that the attempt has written, and stops the writers that it has now.
@@ -184,6 +195,10 @@ impl OutputStore {
         reservation
     }
 
+    pub fn bookkeeping(&self) -> &Arc<Bookkeeping> {
+        &self.0.bookkeeping
+    }
+
     pub(super) fn pool(&self) -> &Arc<dyn MemoryPool> {
         &self.0.pool
     }
@@ -227,10 +242,9 @@ impl OutputStore {
     }
 
     fn write(&self, run: &Run, output: &StoredOutput) -> Result<Place> {
-        match self.0.folder.write(run, output, self.0.disk.claim(output.query)) {
-            Ok(run) => Ok(Place::Disk(Arc::new(run))),
-            Err(DataFusionError::IoError(cause)) => Err(unwritable(&cause)),
-            Err(other) => Err(other),
-        }
+        let run = self.0.folder.write(run, output, self.0.disk.claim(output.query))?;
+        let entry = self.0.bookkeeping.charge(output.query, run.index_bytes());
+        output.entries.lock().push(entry);
+        Ok(Place::Disk(Arc::new(run)))
     }
 }

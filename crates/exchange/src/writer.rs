@@ -16,6 +16,7 @@ use pivotwell_protocol::{
     QueryId, Rows, Sink, Size, SortKey, bucket_of,
 };
 
+use super::bookkeeping::Bookkeeping;
 use super::flat;
 use super::keys::{KeyOrder, Samples};
 use super::packed::Packed;
@@ -120,10 +121,12 @@ impl OutputStore {
         let key = (query, attempt, sink.exchange);
         let (runs, rows, discarded) = Default::default();
         let is_hashed = matches!(sink.layout, Layout::Hashed(_));
+        let entry = self.bookkeeping().charge(query, size_of::<StoredOutput>());
         let output = Arc::new(StoredOutput {
             query,
-            schema,
-            stored,
+            schema: Bookkeeping::share(&entry, schema),
+            stored: Bookkeeping::share(&entry, stored),
+            entries: vec![entry].into(),
             order,
             is_hashed,
             runs,

@@ -19,6 +19,9 @@ pub fn fits(column: &Field, stored: &DataType) -> bool {
 pub fn holds(wanted: &DataType, stored: &DataType, declared: bool) -> bool {
     let (wanted, found) = (column_type(wanted), column_type(stored));
     if wanted.is_nested() && found.is_nested() {
+        if is_one_value(&wanted) || is_one_value(&found) {
+            return wanted == found;
+        }
         let inner = |wanted: &DataType, found: &DataType| {
             holds(wanted, found, declared).then(|| wanted.clone())
         };
@@ -33,6 +36,27 @@ pub fn holds(wanted: &DataType, stored: &DataType, declared: bool) -> bool {
         (from, to) => from.is_string() || can_cast_types(from, to),
     };
     widens(&found, &wanted) || (declared && casts())
+}
+
+/// JSON and the plain `numeric` are structs only in how they are held.
+fn is_one_value(data_type: &DataType) -> bool {
+    pivotwell_runtime::batch::is_json(data_type) || pivotwell_dialect::is_plain_numeric(data_type)
+}
+
+/// Whether they are structs, or lists or maps of such, and nothing of the one would be read as the other.
+pub fn share_no_field(wanted: &DataType, found: &DataType) -> bool {
+    use DataType::*;
+    match (wanted, found) {
+        _ if is_one_value(wanted) || is_one_value(found) => false,
+        (Struct(wanted), Struct(found)) => wanted.iter().all(|field| {
+            let same = found.find(field.name());
+            same.is_none_or(|(_, same)| share_no_field(field.data_type(), same.data_type()))
+        }),
+        (List(wanted), List(found)) => share_no_field(wanted.data_type(), found.data_type()),
+        (Map(wanted, _), Map(found, _)) => (key_and_value(wanted).zip(key_and_value(found)))
+            .is_some_and(|([_, wanted], [_, found])| share_no_field(wanted, found)),
+        _ => false,
+    }
 }
 
 /// Whether every value of the one type is also one of the other.

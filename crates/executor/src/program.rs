@@ -8,6 +8,9 @@
 //! - An expression is kept as it came back from its encoding, so the coordinator types the very
 //!   expression that the workers run, and one that cannot travel is refused when it is added.
 
+mod blanked;
+#[cfg(test)]
+mod edge_values;
 mod enclosed;
 #[cfg(test)]
 mod tests;
@@ -181,11 +184,11 @@ impl Program {
         let AggregatePhysicalExpressions { args, order_by_exprs } =
             call.aggregate.all_expressions();
         let ours = |exprs: Vec<_>| -> Result<Vec<_>> {
-            exprs.into_iter().map(|it| kernels::accelerated(it, input)).collect()
+            exprs.into_iter().map(|it| for_workers(it, input)).collect()
         };
         let faster = call.aggregate.with_new_expressions(ours(args)?, ours(order_by_exprs)?);
         call.aggregate = faster.map_or(call.aggregate, Arc::new);
-        call.filter = call.filter.map(|it| kernels::accelerated(it, input)).transpose()?;
+        call.filter = call.filter.map(|it| for_workers(it, input)).transpose()?;
         Ok(call)
     }
 
@@ -298,7 +301,12 @@ pub fn bind(expr: &Expr, input: &SchemaRef) -> Result<Arc<dyn PhysicalExpr>> {
     let logical = DFSchema::try_from(input.clone())?;
     let (props, context) = (ExecutionProps::new(), PhysicalPlanningContext::default());
     let expr = enclosed::with_attempts(expr.clone(), &logical)?;
-    kernels::accelerated(create_physical_expr(&expr, &logical, &props, &context)?, input)
+    for_workers(create_physical_expr(&expr, &logical, &props, &context)?, input)
+}
+
+/// With our own kernels, and with nothing read beneath a NULL.
+fn for_workers(expr: Arc<dyn PhysicalExpr>, input: &Schema) -> Result<Arc<dyn PhysicalExpr>> {
+    blanked::with_blanked_operands(kernels::accelerated(expr, input)?, input)
 }
 
 /// DataFusion's own binding would refuse a frame that ends before it starts, and takes 40 days for

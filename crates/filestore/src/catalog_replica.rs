@@ -44,6 +44,8 @@ pub struct ReplicaFile {
     budget: Arc<Disk>,
     /// `None` if the file must be read anew. Held while it is written.
     known: Mutex<Option<Known>>,
+    /// The last that anyone was told.
+    status: Mutex<ReplicaStatus>,
     /// The records that are arriving, in files that have no name.
     uploads: Mutex<HashMap<u64, (Arc<File>, Instant)>>,
 }
@@ -67,7 +69,13 @@ pub struct Piece(Arc<File>, Range<u64>);
 impl ReplicaFile {
     /// `dir` is the worker's folder.
     pub fn new(dir: &Path, budget: Arc<Disk>) -> Self {
-        Self { dir: dir.to_owned(), budget, known: Mutex::default(), uploads: Mutex::default() }
+        let (known, status, uploads) = Default::default();
+        Self { dir: dir.to_owned(), budget, known, status, uploads }
+    }
+
+    /// It waits for no write. A record that is being written counts toward no quorum yet.
+    pub fn recall(&self) -> ReplicaStatus {
+        self.status.lock().clone()
     }
 
     /// Checks the file if it is new or has been touched, and makes it if there is none.
@@ -94,8 +102,12 @@ impl ReplicaFile {
         };
         let bytes = Piece(upload, 0..piece.offset + piece.bytes.len() as u64);
         let span = end.span;
-        let may_follow =
-            |chain: &[Record]| chain.last().is_none_or(|it| end.may_follow(it.span.mark.commit));
+        // A snapshot may also shorten a replica that has gone further, if that went through it.
+        let may_follow = |chain: &[Record]| {
+            let commits = Vec::from_iter(chain.iter().map(|it| it.span.mark.commit));
+            commits.last().is_none_or(|last| end.may_follow(*last))
+                || span.mark.commit.is_implied_by(&commits)
+        };
         self.change(|known| {
             match (fits(&known.chain, span) && may_follow(&known.chain), span.since) {
                 (false, _) => Ok(known),
@@ -121,7 +133,9 @@ impl ReplicaFile {
         let now = self.dir.join(NAME).metadata().ok().map(|it| Fingerprint::of(&it));
         let same = known.take().filter(|it| Some(it.seen) == now);
         let changed = change(same.map_or_else(|| self.read(), Ok)?)?;
-        Ok(describe(&known.insert(changed).chain))
+        let status = describe(&known.insert(changed).chain);
+        self.status.lock().clone_from(&status);
+        Ok(status)
     }
 
     /// A process that was killed may have left a draft, or a record that it had not synced.
@@ -329,6 +343,9 @@ mod tests {
         send_of(EpochId(2), &folder, 1, 4, 6);
         send_of(EpochId(2), &folder, 2, 0, 6);
         assert_eq!(bytes(&folder), [0, 5]);
+        send(&folder, 1, 5, 8);
+        send_of(EpochId(2), &folder, 1, 0, 6);
+        assert_eq!(bytes(&folder), [0, 5, 5, 8]);
     }
 
     #[test]

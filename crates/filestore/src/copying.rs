@@ -25,7 +25,7 @@ impl FileStore {
             return Err(Error::internal(format!("{} is not a stored file", file.location)));
         };
         let (throttle, verifying) = (self.0.throttle.clone(), progress.clone());
-        let at_hand = self.on_disk(move |folder| {
+        let at_hand = self.long_on_disk(move |folder| {
             folder.verify(id, Some(checksum), |bytes| {
                 std::thread::sleep(throttle.delay(bytes, urgency));
                 let _ = verifying.try_send(());

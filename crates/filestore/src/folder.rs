@@ -5,7 +5,7 @@
 //!   stamp           the latest commit that it has been told of
 //!   ID.parquet      a copy
 //!   drafts/         files that are being written; emptied at each start
-//!   set-aside/      files that a restored catalog does not know
+//!   set-aside/      files that a restored catalog does not know, until a catalog names them
 //! ```
 //!
 //! The disk is the truth: an inventory looks at it afresh. A copy is good only if this process has
@@ -27,6 +27,7 @@ use pivotwell_protocol::{
 use pivotwell_runtime::disk::{Disk, Kept};
 use tempfile::NamedTempFile;
 
+use crate::absence::Absence;
 use crate::catalog_replica::ReplicaFile;
 use crate::last_commit::LastCommit;
 use crate::seal::{Sealed, damaged, is_damage, pieces, read};
@@ -40,6 +41,7 @@ const EXTENSION: &str = ".parquet";
 pub struct Folder {
     pub disk: DiskId,
     pub replica: ReplicaFile,
+    pub absence: Mutex<Absence>,
     path: PathBuf,
     budget: Arc<Disk>,
     /// Held while a file is given or loses its name, so that the two never disagree.
@@ -95,7 +97,9 @@ impl Folder {
         let last_commit = Mutex::new(LastCommit::read(&path, worker)?);
         let (copies, fence) = (Mutex::default(), rand::random::<u64>().into());
         let replica = ReplicaFile::new(dir, budget.clone());
-        let folder = Self { disk, replica, path, budget, copies, last_commit, fence, _lock: lock };
+        let absence = Mutex::new(Absence::at_start());
+        let folder =
+            Self { disk, replica, absence, path, budget, copies, last_commit, fence, _lock: lock };
         folder.lay_out()?;
         // The worker's folder may be new as well. One that it cannot open, it has not made.
         let above = std::path::absolute(dir)?;
@@ -106,7 +110,14 @@ impl Folder {
         Ok(folder)
     }
 
-    /// Makes all but the copies, also if the disk has been emptied under the running worker.
+    /// For a disk that has been emptied under the running worker.
+    fn lay_out_again(&self) -> io::Result<()> {
+        // The tables may be on a disk of their own, and must not fail with the other.
+        self.path.parent().inspect(|dir| drop(WORKER.reclaim(dir)));
+        self.lay_out()
+    }
+
+    /// Makes all but the copies.
     fn lay_out(&self) -> io::Result<()> {
         fs::create_dir_all(self.path.join(DRAFTS))?;
         self.overwrite(IDENTITY, &format!("{}\n", self.disk))?;
@@ -141,12 +152,14 @@ impl Folder {
     }
 
     pub fn remember(&self, commit: CommitId, replica_set: &[String]) -> io::Result<()> {
-        self.note_commit(commit, replica_set)?.sync_data()
+        self.note_commit(commit, replica_set)?.sync_data()?;
+        self.absence.lock().note_told();
+        Ok(())
     }
 
     fn note_commit(&self, commit: CommitId, replica_set: &[String]) -> io::Result<File> {
         if !self.path.join(IDENTITY).exists() {
-            self.lay_out()?;
+            self.lay_out_again()?;
         }
         self.last_commit.lock().advance(commit, replica_set)
     }
@@ -154,14 +167,23 @@ impl Folder {
     pub fn describe_replica(&self) -> io::Result<ReplicaStatus> {
         self.check_id()?;
         // A replica that cannot be read is as good as none, and the copies still serve.
-        let replica = self.replica.look().unwrap_or_default();
-        Ok(self.last_commit.lock().describe(replica))
+        Ok(self.describe(self.replica.look().unwrap_or_default()))
+    }
+
+    pub fn recall_replica(&self) -> ReplicaStatus {
+        self.describe(self.replica.recall())
+    }
+
+    fn describe(&self, replica: ReplicaStatus) -> ReplicaStatus {
+        let was_away = self.absence.lock().was_away();
+        self.last_commit.lock().describe(ReplicaStatus { was_away, ..replica })
     }
 
     pub fn extend_replica(&self, piece: RecordPiece) -> io::Result<ReplicaStatus> {
         self.check_id()?;
         let told = self.last_commit.lock().id();
         if let Some((end, told)) = piece.end.as_ref().zip(told)
+            && told.revision <= end.span.mark.commit.revision
             && !end.may_follow(told)
         {
             // A loss of power can put the id back behind the replica. The sender is not told of
@@ -176,16 +198,20 @@ impl Folder {
             // It shows the commit if the replica is damaged. The replica has been synced, so this need not be.
             self.note_commit(end.span.mark.commit, &end.replica_set)?;
         }
-        Ok(self.last_commit.lock().describe(replica))
+        Ok(self.describe(replica))
     }
 
     fn place(&self, id: FileId) -> PathBuf {
         self.path.join(format!("{id}{EXTENSION}"))
     }
 
+    fn place_aside(&self, id: FileId) -> PathBuf {
+        self.path.join(SET_ASIDE).join(format!("{id}{EXTENSION}"))
+    }
+
     pub fn incoming(&self) -> io::Result<Incoming> {
         let create = || NamedTempFile::new_in(self.path.join(DRAFTS));
-        let file = create().or_else(|_| self.lay_out().and_then(|()| create()))?;
+        let file = create().or_else(|_| self.lay_out_again().and_then(|()| create()))?;
         Ok(Incoming { file, space: self.budget.keep(Bytes(0)) })
     }
 
@@ -338,7 +364,9 @@ impl Folder {
         let disk = self.path.ancestors().find_map(|folder| rustix::fs::statvfs(folder).ok());
         let free = disk.map_or(u64::MAX, |disk| disk.f_bavail * disk.f_frsize);
         let room = self.budget.room_to_keep().min(Bytes(free));
-        Ok(Inventory { serial, replica: self.describe_replica()?, room, copies })
+        let aside = list(&self.path.join(SET_ASIDE)).unwrap_or_default().into_iter();
+        let set_aside = aside.map(|(id, _)| id).filter(|id| !found.contains_key(id)).collect();
+        Ok(Inventory { serial, replica: self.describe_replica()?, room, copies, set_aside })
     }
 
     /// Does nothing if another inventory has been fenced since the one with this serial number.
@@ -351,11 +379,22 @@ impl Folder {
         for &id in set_aside {
             let aside = self.path.join(SET_ASIDE);
             fs::create_dir_all(&aside)?;
-            absent_is_fine(fs::rename(self.place(id), aside.join(format!("{id}{EXTENSION}"))))?;
+            absent_is_fine(fs::rename(self.place(id), self.place_aside(id)))?;
             tracing::warn!(%id, folder = %aside.display(), "set aside a file that is in no table");
             drop(self.look_at(id));
         }
         delete.iter().try_for_each(|&id| self.delete(id))
+    }
+
+    pub fn take_back(&self, files: &[FileId]) -> io::Result<()> {
+        for &id in files {
+            let _names = self.copies.lock();
+            if !self.place(id).try_exists()? {
+                absent_is_fine(fs::rename(self.place_aside(id), self.place(id)))?;
+                tracing::info!(%id, "took back a file that was set aside");
+            }
+        }
+        Ok(())
     }
 
     pub fn delete(&self, id: FileId) -> io::Result<()> {

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folder::absent_is_fine;
 
-/// The revision, the epoch, the time of writing and a hash of the worker's name, in hexadecimal.
+/// The revision, the epoch, the time of writing, a hash of the worker's name and a checksum, in hexadecimal.
 const COMMIT_ID: &str = "stamp";
 /// One worker's name on each line.
 const REPLICA_SET: &str = ".pivotwell-replica-set";
@@ -36,9 +36,9 @@ impl LastCommit {
             let bytes = absent_is_fine(fs::read(folder.join(name)));
             bytes.map(|it| String::from_utf8_lossy(&it).into_owned())
         };
-        let line = text(COMMIT_ID)?;
-        let numbers = line.split_whitespace().map(|word| u64::from_str_radix(word, 16));
-        let numbers = numbers.collect::<Result<Vec<_>, _>>().unwrap_or_default();
+        let name = xxh3_64(worker.as_bytes()) >> 32;
+        // A damaged line vouches for nothing: it is as if another worker had been told of no commit.
+        let numbers = numbers_in(&text(COMMIT_ID)?).unwrap_or(vec![0, 0, 0, name ^ 1]);
         let id = numbers
             .first_chunk()
             .map(|&[revision, epoch]| CommitId { revision, epoch: EpochId(epoch) });
@@ -48,7 +48,6 @@ impl LastCommit {
             None => false,
         };
         let replica_set = text(REPLICA_SET)?.lines().map(str::to_owned).collect();
-        let name = xxh3_64(worker.as_bytes()) >> 32;
         let told_as = numbers.get(3).copied().unwrap_or(name);
         Ok(Self { folder: folder.to_owned(), id, replica_set, was_put_back, name, told_as })
     }
@@ -91,12 +90,24 @@ impl LastCommit {
             // A file that has been put back must still look so after the next start.
             let written = if self.was_put_back { 0 } else { now.as_micros() };
             let line = |id: CommitId| {
-                format!("{:016x} {} {written:016x} {:08x}\n", id.revision, id.epoch, self.told_as)
+                let words = format!(
+                    "{:016x} {} {written:016x} {:08x}",
+                    id.revision, id.epoch, self.told_as
+                );
+                format!("{words} {:016x}\n", xxh3_64(words.as_bytes()))
             };
             self.id.map(line).unwrap_or_default()
         };
         dated::write(&file, line).map(|()| file)
     }
+}
+
+/// `None` if the line is damaged. Earlier versions wrote no checksum.
+fn numbers_in(line: &str) -> Option<Vec<u64>> {
+    let numbers = line.split_whitespace().map(|word| u64::from_str_radix(word, 16).ok());
+    let numbers: Vec<_> = numbers.collect::<Option<_>>()?;
+    let checked = line.rsplit_once(' ').map(|(words, _)| xxh3_64(words.as_bytes()));
+    numbers.get(4).is_none_or(|&checksum| checked == Some(checksum)).then_some(numbers)
 }
 
 #[cfg(test)]
@@ -132,6 +143,25 @@ mod tests {
         assert_eq!(["a", "b"].map(was_renamed), [false, true]);
         read("b").advance(id, &[]).unwrap();
         assert_eq!(["a", "b"].map(was_renamed), [true, false]);
+    }
+
+    #[test]
+    fn sto4_no_flipped_bit_makes_a_disk_remember_another_commit() {
+        let dir = tempfile::tempdir().unwrap();
+        let read = || LastCommit::read(dir.path(), "a").unwrap();
+        let (id, path) = (CommitId { revision: 7, epoch: EpochId(1) }, dir.path().join(COMMIT_ID));
+        read().advance(id, &[]).unwrap();
+        let line = fs::read(&path).unwrap();
+        for bit in 0..8 * (line.len() - 1) {
+            let mut damaged = line.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&path, &damaged).unwrap();
+            read().write().unwrap();
+            let status = read().describe(ReplicaStatus::default());
+            let is_void =
+                status.was_renamed && status.last_commit.is_some_and(|it| it.revision == 0);
+            assert!(is_void || damaged.eq_ignore_ascii_case(&line), "{bit}: {status:?}");
+        }
     }
 
     #[test]

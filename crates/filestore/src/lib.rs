@@ -9,9 +9,11 @@
 //! It decides nothing. Which files a table has and where their copies belong is in the catalog, and
 //! a copy is deleted only when a coordinator says so.
 
+mod absence;
 mod catalog_replica;
 mod copying;
 mod folder;
+mod hangs;
 mod last_commit;
 mod reader;
 mod scrub;
@@ -36,6 +38,7 @@ use tokio::runtime::Handle;
 
 use crate::folder::Folder;
 pub use crate::folder::stored_bytes;
+use crate::hangs::HangDetector;
 pub use crate::throttle::Busy;
 use crate::throttle::Throttle;
 
@@ -48,6 +51,7 @@ pub struct FileStore(Arc<Shared>);
 
 struct Shared {
     folder: Folder,
+    hangs: Arc<HangDetector>,
     run: u64,
     peers: Client,
     /// Its threads wait for the disk, and its sockets for other workers.
@@ -74,7 +78,8 @@ impl FileStore {
         let folder = Folder::open(dir, worker, budget).map_err(unusable)?;
         let throttle = Arc::new(Throttle::new(background_rate));
         let (run, unanswered) = (rand::random(), Mutex::default());
-        let shared = Arc::new(Shared { folder, run, peers, network, throttle, unanswered });
+        let hangs = HangDetector::start(&network);
+        let shared = Arc::new(Shared { folder, hangs, run, peers, network, throttle, unanswered });
         scrub::start(Arc::downgrade(&shared)).map_err(unusable)?;
         Ok(Self(shared))
     }
@@ -88,6 +93,15 @@ impl FileStore {
         self.on_disk(Folder::give_up_id).await.map_err(write_error)
     }
 
+    /// The worker has been paused, or cut off from a coordinator that may have gone on without it.
+    pub fn note_absence(&self) {
+        self.0.folder.absence.lock().note();
+    }
+
+    pub fn note_lost_coordinator(&self) {
+        self.0.folder.absence.lock().note_lost_coordinator();
+    }
+
     fn disk(&self) -> DiskId {
         self.0.folder.disk
     }
@@ -97,8 +111,17 @@ impl FileStore {
         self.0.throttle.busy()
     }
 
-    /// Runs work that waits for the disk.
+    /// Runs brief work that waits for the disk.
     async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Folder) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let hangs = self.0.hangs.clone();
+        self.long_on_disk(move |folder| hangs.time(|| work(folder))).await
+    }
+
+    /// The same for work that may take long on a disk that is well.
+    async fn long_on_disk<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Folder) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
@@ -144,7 +167,7 @@ fn read_error(cause: &io::Error) -> Error {
 fn write_error(cause: io::Error) -> Error {
     let raised = cause.downcast::<DataFusionError>().unwrap_or_else(|cause| unwritable(&cause));
     match find(&raised) {
-        Some(Failure::Worker(error) | Failure::Query(error)) => error,
+        Some(Failure::Worker(error) | Failure::Outgrown(error) | Failure::Query(error)) => error,
         _ => Error::internal(raised),
     }
 }

@@ -1,7 +1,8 @@
 //! Reads every copy again and again, so that damage is found while another copy is still good.
 //!
 //! Copies that are not yet verified come first, as fast as the throttle allows. The good ones are
-//! read slowly, for ever. What it finds shows in the next inventory.
+//! read slowly, for ever. So are the damaged ones, since a disk may refuse reads for just a moment.
+//! What it finds shows in the next inventory.
 
 use std::io;
 use std::sync::Weak;
@@ -15,10 +16,13 @@ use crate::Shared;
 /// Reads a third of a terabyte a day.
 const ROUTINE_BYTES_A_SECOND: f64 = (4 << 20) as f64;
 const SHORTEST_CYCLE: Duration = Duration::from_secs(20);
+const BETWEEN_RETRIES: Duration = Duration::from_secs(5);
 const REST: Duration = Duration::from_millis(250);
 
 pub fn start(shared: Weak<Shared>) -> io::Result<()> {
-    let mut scrub = Scrub { unverified: None, routine: None, began: Instant::now(), owed: 0.0 };
+    let cycles =
+        [Cycle::new(Health::Damaged, BETWEEN_RETRIES), Cycle::new(Health::Good, SHORTEST_CYCLE)];
+    let mut scrub = Scrub { unverified: None, cycles };
     let run = move || {
         while let Some(rest) = shared.upgrade().map(|shared| scrub.step(&shared)) {
             sleep(rest);
@@ -28,10 +32,17 @@ pub fn start(shared: Weak<Shared>) -> io::Result<()> {
 }
 
 struct Scrub {
-    /// The last copy of each kind that was read.
+    /// The last unverified copy that was read.
     unverified: Option<FileId>,
-    routine: Option<FileId>,
-    /// When this cycle over the good copies began, and the seconds that it has earned since.
+    cycles: [Cycle; 2],
+}
+
+/// Goes slowly over the copies of one health, again and again.
+struct Cycle {
+    health: Health,
+    shortest: Duration,
+    last: Option<FileId>,
+    /// When it began, and the seconds that it has earned since.
     began: Instant,
     owed: f64,
 }
@@ -44,18 +55,29 @@ impl Scrub {
             verify(shared, id);
             return Duration::ZERO;
         }
+        if self.cycles.iter_mut().any(|cycle| cycle.step(shared)) { Duration::ZERO } else { REST }
+    }
+}
+
+impl Cycle {
+    fn new(health: Health, shortest: Duration) -> Self {
+        Self { health, shortest, last: None, began: Instant::now(), owed: 0.0 }
+    }
+
+    /// Says whether a step was due.
+    fn step(&mut self, shared: &Shared) -> bool {
         if self.began.elapsed().as_secs_f64() < self.owed {
-            return REST;
+            return false;
         }
-        if self.routine.is_none() {
+        if self.last.is_none() {
             (self.began, self.owed) = (Instant::now(), 0.0);
         }
-        self.routine = shared.folder.next_with(Health::Good, self.routine);
-        match self.routine {
+        self.last = shared.folder.next_with(self.health, self.last);
+        match self.last {
             Some(id) => self.owed += verify(shared, id) as f64 / ROUTINE_BYTES_A_SECOND,
-            None => self.owed = self.owed.max(SHORTEST_CYCLE.as_secs_f64()),
+            None => self.owed = self.owed.max(self.shortest.as_secs_f64()),
         }
-        Duration::ZERO
+        true
     }
 }
 

@@ -24,6 +24,12 @@ impl FileService for FileStore {
             let gone = Error::new(SqlState::UNDEFINED_FILE, "it has another disk now");
             return stream::iter([last(Err(gone))]).boxed();
         }
+        // The other requests may well succeed, as when only syncs hang.
+        if matches!(request, FileRequest::Inventory { .. } | FileRequest::Keep { .. })
+            && let Err(error) = self.0.hangs.check()
+        {
+            return stream::iter([last(Err(error))]).boxed();
+        }
         match request {
             FileRequest::Read { id, checksum, range, urgency } => {
                 with_end(self.clone().pieces(id, checksum, range, urgency))
@@ -38,17 +44,23 @@ impl FileService for FileStore {
                 let signs = signs.map(|()| (FileReply::More, Bytes::new()));
                 stream::select(signs, kept.map(last).into_stream()).boxed()
             }
-            FileRequest::Lacks(mut files) => self.reply(move |folder| {
-                files.retain(|&id| !folder.is_good(id) && folder.verify(id, None, drop).is_err());
-                Ok(FileReply::Lacking(files))
-            }),
+            FileRequest::Lacks(files) => {
+                self.clone().lacking(files).map(last).into_stream().boxed()
+            }
             FileRequest::Remember { commit, replica_set } => self.reply(move |folder| {
                 folder.remember(commit, &replica_set).map(|()| FileReply::Done)
             }),
             FileRequest::DescribeReplica => {
                 self.reply(|folder| folder.describe_replica().map(FileReply::Replica))
             }
+            FileRequest::RecallReplica => {
+                self.reply(|folder| Ok(FileReply::Replica(folder.recall_replica())))
+            }
+            FileRequest::TakeBack(files) => {
+                self.reply(move |folder| folder.take_back(&files).map(|()| FileReply::Done))
+            }
             FileRequest::Inventory { fence } => {
+                self.0.folder.absence.lock().note_question();
                 self.reply(move |folder| folder.inventory(fence).map(FileReply::Inventory))
             }
             FileRequest::Remove { inventory, delete, set_aside } => self.reply(move |folder| {
@@ -69,6 +81,14 @@ impl FileStore {
     ) -> Replies {
         let store = self.clone();
         async move { last(store.on_disk(work).await.map_err(write_error)) }.into_stream().boxed()
+    }
+
+    async fn lacking(self, mut files: Vec<FileId>) -> Result<FileReply> {
+        let verifying = self.long_on_disk(move |folder| {
+            files.retain(|&id| !folder.is_good(id) && folder.verify(id, None, drop).is_err());
+            Ok(FileReply::Lacking(files))
+        });
+        verifying.await.map_err(write_error)
     }
 
     fn replica_bytes(self) -> impl Stream<Item = Result<Bytes>> {

@@ -19,12 +19,13 @@ use pivotwell_protocol::{
 };
 use pivotwell_runtime::failure::raise;
 
-use crate::folder::Incoming;
+use crate::folder::{Folder, Incoming};
 use crate::seal::seal;
 use crate::{FileStore, write_error};
 
 /// Each may have taken a timeout, and a whole zone may follow.
 const MOST_FAILURES: usize = 2;
+const BYTES_A_WRITE: usize = 256 << 10;
 
 #[derive(Clone)]
 struct Table {
@@ -34,9 +35,17 @@ struct Table {
     disks: Arc<[Arc<Holder>]>,
 }
 
+/// It leaves the disk to other threads, so that its task can fail if that hangs.
 struct TableDraft {
     table: Table,
-    incoming: Incoming,
+    pending: Pending,
+}
+
+#[derive(Default)]
+struct Pending {
+    /// `None` until something has been written.
+    incoming: Option<Incoming>,
+    unwritten: Vec<u8>,
 }
 
 /// A copy that is deleted unless it turns out to be wanted.
@@ -64,15 +73,25 @@ impl FileStore {
 
 impl Destination for Table {
     fn create(&self) -> Raised<Box<dyn Draft>> {
-        let incoming = self.store.0.folder.incoming();
-        let incoming = incoming.map_err(|cause| raise(Failure::Worker(write_error(cause))))?;
-        Ok(Box::new(TableDraft { table: self.clone(), incoming }))
+        if self.can_do_without_this_disk() {
+            self.store.0.hangs.check().map_err(|error| raise(Failure::Worker(error)))?;
+        }
+        Ok(Box::new(TableDraft { table: self.clone(), pending: Pending::default() }))
     }
 }
 
 impl Write for TableDraft {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.incoming.write(bytes)
+        if self.pending.unwritten.len() == BYTES_A_WRITE {
+            let full = std::mem::take(&mut self.pending);
+            let writing = self.table.store.on_disk(|folder| full.write_to(folder));
+            let writing = self.table.unless_hung(writing.map_err(write_error));
+            let written = futures::executor::block_on(tokio::task::unconstrained(writing));
+            self.pending.incoming = Some(written.map_err(io::Error::other)?);
+            self.pending.unwritten.reserve_exact(BYTES_A_WRITE);
+        }
+        let room = BYTES_A_WRITE - self.pending.unwritten.len();
+        self.pending.unwritten.write(&bytes[..bytes.len().min(room)])
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -82,7 +101,8 @@ impl Write for TableDraft {
 
 impl Draft for TableDraft {
     fn publish(self: Box<Self>) -> BoxFuture<'static, Raised<File>> {
-        self.table.publish(self.incoming).map_err(|error| raise(Failure::Worker(error))).boxed()
+        let Self { table, pending } = *self;
+        async move { table.unless_hung(table.publish(pending)).await }.boxed()
     }
 
     fn is_for_scans(&self) -> bool {
@@ -90,11 +110,32 @@ impl Draft for TableDraft {
     }
 }
 
+impl Pending {
+    fn write_to(self, folder: &Folder) -> io::Result<Incoming> {
+        let mut incoming = self.incoming.map_or_else(|| folder.incoming(), Ok)?;
+        incoming.write_all(&self.unwritten).map(|()| incoming)
+    }
+}
+
 impl Table {
-    async fn publish(self, incoming: Incoming) -> Result<File> {
+    fn can_do_without_this_disk(&self) -> bool {
+        self.disks.iter().filter(|it| it.disk != self.own.disk).count() >= self.target.copies
+    }
+
+    /// Leaves the task to another worker if this one's disk hangs, unless it must be waited for anyway.
+    async fn unless_hung<T>(&self, work: impl Future<Output = Result<T>>) -> Raised<T> {
+        let outcome = match self.can_do_without_this_disk() {
+            true => self.store.0.hangs.unless_hung(work).await,
+            false => work.await,
+        };
+        outcome.map_err(|error| raise(Failure::Worker(error)))
+    }
+
+    async fn publish(&self, pending: Pending) -> Result<File> {
         let id = FileId { write: self.target.write, part: rand::random() };
         let mut provisional = Provisional { store: self.store.clone(), id: Some(id) };
         let sealing = self.store.on_disk(move |folder| {
+            let incoming = pending.write_to(folder)?;
             let checksum = seal(incoming.file(), id)?;
             let admitted = folder.admit(incoming, id)?;
             Ok((checksum, Bytes(admitted.metadata()?.len()), admitted))

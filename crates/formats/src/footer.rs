@@ -22,10 +22,12 @@ use parquet::file::statistics::{Statistics, ValueStatistics};
 use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor, Type as Node, TypePtr};
 use serde_json::Value;
 
+use crate::pandas::RangeIndex;
 use crate::scan::Calendar;
 
 pub const INTERVAL_BYTES: i32 = 12;
 const SPARK_SCHEMA: &str = "org.apache.spark.sql.parquet.row.metadata";
+const SPARK_NOTES: &str = "org.apache.spark.";
 const EARLY_ARROWS: [&str; 3] =
     ["parquet-cpp version", "parquet-cpp-arrow version 4.", "parquet-cpp-arrow version 5."];
 
@@ -45,8 +47,9 @@ pub fn interpret(footer: ParquetMetaData) -> Result<ArrowReaderMetadata> {
     }
     let plain = load(ArrowReaderOptions::new())?;
     // Spark and Hive write INT96. As nanoseconds, a year before 1678 or after 2262 would wrap around.
-    match Int96Coercer::new(plain.parquet_schema(), plain.schema(), &TimeUnit::Microsecond).coerce()
-    {
+    let int96 = Int96Coercer::new(plain.parquet_schema(), plain.schema(), &TimeUnit::Microsecond);
+    // Spark uses it only for instants. Other writers may mean a local time.
+    match int96.with_timezone(is_by_spark(footer.file_metadata()).then(|| "UTC".into())).coerce() {
         Some(schema) => ArrowReaderMetadata::try_new(
             footer,
             ArrowReaderOptions::new().with_schema(schema.into()),
@@ -55,8 +58,40 @@ pub fn interpret(footer: ParquetMetaData) -> Result<ArrowReaderMetadata> {
     }
 }
 
-/// The file's columns in the types that their writer meant, where the library decodes only bytes.
+fn is_by_spark(file: &FileMetaData) -> bool {
+    file.key_value_metadata().into_iter().flatten().any(|note| note.key.starts_with(SPARK_NOTES))
+}
+
+pub(crate) fn note<'a>(file: &'a FileMetaData, key: &str) -> Option<&'a str> {
+    file.key_value_metadata()?.iter().find(|note| note.key == key)?.value.as_deref()
+}
+
+/// The file's columns as their writer meant them. Those that only a note holds come last.
 pub fn meant(footer: &ArrowReaderMetadata) -> SchemaRef {
+    let written = in_meant_types(footer);
+    let noted = RangeIndex::all_of(footer).into_iter().filter(|it| it.is_named && it.is_whole);
+    let noted: Vec<_> =
+        noted.map(|it| Arc::new(Field::new(it.name, DataType::Int64, true))).collect();
+    match noted.is_empty() {
+        true => written,
+        false => Arc::new(Schema::new([written.fields(), &noted[..]].concat())),
+    }
+}
+
+/// The columns with Spark's `INT96` instants as UTC's clock shows them, if the file has any. A table that
+/// has taken `INT96` for `timestamp`, from other writers' files or in an earlier version, reads them so.
+pub fn meant_as_clocks(footer: &ArrowReaderMetadata) -> Option<SchemaRef> {
+    let clock = |leaf: &ColumnDescPtr| {
+        (leaf.physical_type() == Type::INT96)
+            .then_some(DataType::Timestamp(TimeUnit::Microsecond, None))
+    };
+    let leaves: Vec<_> = footer.parquet_schema().columns().iter().map(clock).collect();
+    (is_by_spark(footer.metadata().file_metadata()) && leaves.iter().any(Option::is_some))
+        .then(|| with_leaves(&meant(footer), leaves))
+}
+
+/// They differ where the library decodes only bytes or integers.
+fn in_meant_types(footer: &ArrowReaderMetadata) -> SchemaRef {
     // A row group has the schema as it was written.
     let first = footer.metadata().row_groups().first();
     let leaves = first.map_or(footer.parquet_schema(), |group| group.schema_descr()).columns();
@@ -65,11 +100,16 @@ pub fn meant(footer: &ArrowReaderMetadata) -> SchemaRef {
         Some(noted) => noted,
         None => leaves.iter().map(meant_by).collect(),
     };
+    with_leaves(footer.schema(), leaves)
+}
+
+/// `leaves` has the new type of each, if it gets one.
+fn with_leaves(schema: &SchemaRef, leaves: Vec<Option<DataType>>) -> SchemaRef {
     if leaves.iter().all(Option::is_none) {
-        return footer.schema().clone();
+        return schema.clone();
     }
     let mut leaves = leaves.into_iter();
-    let fields = footer.schema().fields().iter().map(|field| meant_field(field, &mut leaves));
+    let fields = schema.fields().iter().map(|field| meant_field(field, &mut leaves));
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
 }
 
@@ -112,8 +152,7 @@ fn noted_by_spark(file: &FileMetaData) -> Option<Vec<Option<DataType>>> {
         let parts = ["elementType", "keyType", "valueType", "sqlType"].map(|part| own.get(part));
         fields.chain(parts.into_iter().flatten()).flat_map(leaves).collect()
     }
-    let note = file.key_value_metadata()?.iter().find(|note| note.key == SPARK_SCHEMA)?;
-    let schema = note.value.as_deref().filter(|schema| schema.contains("\"interval "))?;
+    let schema = note(file, SPARK_SCHEMA).filter(|schema| schema.contains("\"interval "))?;
     Some(leaves(&serde_json::from_str(schema).ok()?))
 }
 
@@ -215,7 +254,17 @@ fn is_doubtful(file: &FileMetaData, leaf: usize, chunk: &ColumnChunkMetaData) ->
     // Before Arrow 6, this one counted no NULL in a categorical (ARROW-12513).
     let is_uncounted =
         is_bytes && has_dictionary(chunk) && EARLY_ARROWS.iter().any(|it| is_written_by(file, it));
-    if is_old_decimal || is_misordered || is_uncounted || order == Some(&ColumnOrder::UNKNOWN) {
+    // These leave a whole page out of the bounds if it has a NaN, and nothing shows that they did.
+    let is_float = matches!(column.physical_type(), Type::FLOAT | Type::DOUBLE)
+        || column.logical_type_ref() == Some(&LogicalType::Float16);
+    let is_partial =
+        is_float && (is_written_before(file, "Polars", (2, 2)) || is_written_by(file, "Arrow2"));
+    if is_old_decimal
+        || is_misordered
+        || is_uncounted
+        || is_partial
+        || order == Some(&ColumnOrder::UNKNOWN)
+    {
         return true;
     }
     let is_shifted = |least: i64| !Calendar::of(column, file).spares(least, column);
@@ -236,8 +285,8 @@ fn is_doubtful(file: &FileMetaData, leaf: usize, chunk: &ColumnChunkMetaData) ->
         {
             true
         }
-        Some(Statistics::Float(bounds)) => bounds.min_opt().is_some_and(|it| it.is_nan()),
-        Some(Statistics::Double(bounds)) => bounds.min_opt().is_some_and(|it| it.is_nan()),
+        Some(Statistics::Float(bounds)) => both(bounds).any(|it| it.is_nan()),
+        Some(Statistics::Double(bounds)) => both(bounds).any(|it| it.is_nan()),
         // The first bounds that the format had compare numbers and bytes as signed, whatever they are.
         // Those of bytes can be false even if they are equal (PARQUET-251).
         Some(bounds) if bounds.is_min_max_deprecated() => {
@@ -251,6 +300,20 @@ fn is_doubtful(file: &FileMetaData, leaf: usize, chunk: &ColumnChunkMetaData) ->
 
 pub(crate) fn is_written_by(file: &FileMetaData, writer: &str) -> bool {
     file.created_by().is_some_and(|name| name.starts_with(writer))
+}
+
+/// By `writer`, before this major and minor version. One that names no version is earlier.
+pub(crate) fn is_written_before(file: &FileMetaData, writer: &str, version: (u32, u32)) -> bool {
+    let own = || {
+        let (_, numbers) = file.created_by()?.split_once(" version ")?;
+        let mut numbers = numbers.trim_start_matches('v').split('.').map(|it| it.parse().ok());
+        numbers.next()?.zip(numbers.next()?)
+    };
+    is_written_by(file, writer) && own().is_none_or(|own| own < version)
+}
+
+fn both<T>(bounds: &ValueStatistics<T>) -> impl Iterator<Item = &T> {
+    bounds.min_opt().into_iter().chain(bounds.max_opt())
 }
 
 fn has_dictionary(chunk: &ColumnChunkMetaData) -> bool {

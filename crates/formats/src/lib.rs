@@ -3,6 +3,7 @@
 pub mod csv;
 pub mod footer;
 pub mod intervals;
+mod pandas;
 pub mod scan;
 pub mod storage;
 pub mod thrift;

@@ -68,7 +68,10 @@ impl Ranges for Bytes {
 /// What a reader reports when it cannot try elsewhere.
 pub fn to_error(failure: Failure) -> Error {
     match failure {
-        Failure::Query(error) | Failure::Worker(error) | Failure::NoCopy { error, .. } => error,
+        Failure::Query(error)
+        | Failure::Worker(error)
+        | Failure::Outgrown(error)
+        | Failure::NoCopy { error, .. } => error,
         other => Error::new(SqlState::IO_ERROR, other.to_string()),
     }
 }

@@ -32,8 +32,11 @@ struct CatalogFlag {
 }
 
 pub fn back_up(BackupFlags { catalog, to }: BackupFlags) -> Result<()> {
-    pivotwell_catalog::back_up(&catalog.catalog, &to)?;
+    let is_replicated = pivotwell_catalog::back_up(&catalog.catalog, &to)?;
     eprintln!("The catalog is backed up in {}.", to.display());
+    if !is_replicated {
+        eprintln!("Its replicas will learn of this backup once the cluster runs and has a quorum.");
+    }
     Ok(())
 }
 

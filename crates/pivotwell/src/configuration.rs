@@ -43,20 +43,28 @@ fn apply(mut program: Command, text: &str) -> Result<Command> {
     let (sections, common): (Table, Table) =
         text.parse::<Table>()?.into_iter().partition(|(_, value)| value.is_table());
     for (key, value) in &common {
-        let takers: Vec<_> = CONFIGURED.into_iter().filter(|it| has(&program, it, key)).collect();
+        let takers = CONFIGURED.map(|it| Some((it, flag_named(&program, it, key)?)));
+        let takers = Vec::from_iter(takers.into_iter().flatten());
         if takers.is_empty() {
             bail!("no command has a flag --{key}");
         }
-        program =
-            takers.into_iter().try_fold(program, |it, command| set(it, command, key, value))?;
+        for (command, flag) in takers {
+            // One command's alias may be another's flag, so a flag's own name comes first.
+            if flag == *key || !common.contains_key(&flag) {
+                program = set(program, command, key, value)?;
+            }
+        }
     }
     for (command, section) in &sections {
         if !CONFIGURED.contains(&command.as_str()) {
             bail!("[{command}] is none of {}", CONFIGURED.join(", "));
         }
         for (key, value) in section.as_table().into_iter().flatten() {
-            if !has(&program, command, key) {
+            let Some(flag) = flag_named(&program, command, key) else {
                 bail!("`pivotwell {command}` has no flag --{key}");
+            };
+            if flag != *key && section.get(&flag).is_some() {
+                bail!("[{command}] has both {flag} and {key}, which are one flag");
             }
             program = set(program, command, key, value)?;
         }
@@ -64,9 +72,14 @@ fn apply(mut program: Command, text: &str) -> Result<Command> {
     Ok(program)
 }
 
-fn has(program: &Command, command: &str, key: &str) -> bool {
+/// The own name of the flag that `key` names.
+fn flag_named(program: &Command, command: &str, key: &str) -> Option<String> {
     let mut flags = program.find_subcommand(command).into_iter().flat_map(Command::get_arguments);
-    key != FLAG && flags.any(|flag| flag.get_long() == Some(key))
+    flags.find(|flag| key != FLAG && is_named(flag, key))?.get_long().map(str::to_owned)
+}
+
+fn is_named(flag: &Arg, key: &str) -> bool {
+    flag.get_long() == Some(key) || flag.get_all_aliases().is_some_and(|it| it.contains(&key))
 }
 
 fn set(program: Command, command: &str, key: &str, value: &Value) -> Result<Command> {
@@ -78,7 +91,7 @@ fn set(program: Command, command: &str, key: &str, value: &Value) -> Result<Comm
     let mut fault = None;
     let program = program.mut_subcommand(command, |command| {
         command.mut_args(|flag| {
-            if flag.get_long() != Some(key) {
+            if !is_named(&flag, key) {
                 return flag;
             }
             fault = check(&flag, key, &values).err();
@@ -98,5 +111,33 @@ fn check(flag: &Arg, key: &str, values: &[&'static str]) -> Result<()> {
     match values.iter().find(|it| alone.clone().try_get_matches_from(["", "--", it]).is_err()) {
         Some(value) => bail!("{value:?} is not a value for {key}: see --help"),
         None => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn memory_of_a_worker(text: &str) -> Result<String> {
+        let own = Arg::new("memory").long("memory").visible_alias("worker-memory");
+        let cluster = Command::new("cluster").arg(Arg::new("each").long("worker-memory"));
+        let program = Command::new("").subcommands([cluster, Command::new("worker").arg(own)]);
+        let matches = apply(program, text)?.try_get_matches_from(["", "worker"])?;
+        let worker = matches.subcommand_matches("worker").context("no command")?;
+        worker.get_one("memory").cloned().context("no value")
+    }
+
+    #[test]
+    fn ops14_a_key_may_be_an_alias_and_yields_to_the_own_name() {
+        for text in [
+            "worker-memory = 1",
+            "[worker]\nworker-memory = 1",
+            "memory = 1\nworker-memory = 2",
+            "memory = 2\n[worker]\nworker-memory = 1",
+            "worker-memory = 2\n[worker]\nmemory = 1",
+        ] {
+            assert_eq!(memory_of_a_worker(text).unwrap(), "1", "{text}");
+        }
+        assert!(memory_of_a_worker("[worker]\nmemory = 1\nworker-memory = 2").is_err());
     }
 }

@@ -15,15 +15,20 @@ pub fn cores() -> NonZeroUsize {
     std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
 }
 
-/// Three quarters of the machine's memory, or of the container's. The rest caches files.
-pub fn memory_for_workers() -> Result<Bytes> {
+/// The machine's, or the container's.
+pub fn memory() -> Option<Bytes> {
     let read = |path| std::fs::read_to_string(path).unwrap_or_default();
     let machine_kib = read("/proc/meminfo").split_whitespace().nth(1).map(str::parse);
     let machine = machine_kib.and_then(Result::ok).map(Bytes::kib);
     let limits = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"];
     let container = limits.into_iter().filter_map(|path| read(path).trim().parse().ok().map(Bytes));
-    let least = container.chain(machine).min();
-    let least = least.ok_or_else(|| anyhow!("this machine's memory is unknown: give a budget"))?;
+    container.chain(machine).min()
+}
+
+/// Three quarters of the memory. The rest caches files.
+pub fn memory_for_workers() -> Result<Bytes> {
+    let least =
+        memory().ok_or_else(|| anyhow!("this machine's memory is unknown: give a budget"))?;
     Ok(Bytes(least.0 / 4 * 3))
 }
 

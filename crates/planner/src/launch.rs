@@ -30,6 +30,7 @@ use crate::plan::{Awaited, Columns, Filling, Join, Origin, Plan, Role, Source};
 use crate::planner::{Command, Planner};
 use crate::slicing::{Portion, Slicer, room_for_slices};
 use crate::stage::{Launched, Stage};
+use crate::translate::comes_sorted;
 
 /// The rows of a busy node lie together and make most of a cycle's work, so more are cut fine.
 const FEW_EDGES: f64 = 50_000.0;
@@ -245,13 +246,22 @@ impl Planner {
         if !ready.is_empty() {
             let input = Plan::union(ready);
             let columns: Vec<_> = input.columns().intersection(demand.needed).copied().collect();
+            let first_of_series = match storage.reader {
+                Some(Operator::Sort { keys, fetch })
+                    if comes_sorted(&input, keys, &self.estimates) =>
+                {
+                    fetch.map(Rows)
+                }
+                _ => None,
+            };
             let mut filling = self.new_filling(input, storage.layout.clone(), columns);
             let (enough, by_round) = storage
                 .reader
                 .map(|reader| enough_for(reader, &self.estimates))
                 .unwrap_or_default();
             let exchange = self.estimates.exchange_mut(filling.exchange);
-            (exchange.enough, exchange.by_round) = (enough, by_round);
+            (exchange.enough, exchange.by_round) = (enough.or(first_of_series), by_round);
+            exchange.leading = first_of_series.map(|_| Rows(0));
             exchange.has_one_reader = storage.reader.is_some();
             filling.sketched = demand.keys.clone();
             self.fill(&mut filling, false);
@@ -303,6 +313,9 @@ impl Planner {
             if held_back && pipeline.input_rows * pipeline.work > CHEAP_WORK {
                 continue;
             }
+            if streams || self.estimates.exchange(sink.exchange).leading.is_some() {
+                pipeline.keep_order(&self.estimates);
+            }
             let mut fragment = pipeline.fragment(sink.clone());
             if self.costs.adaptive {
                 fragment.multiways = multiway::runs(&fragment.steps, &self.estimates);
@@ -349,7 +362,7 @@ impl Planner {
             fragment: fragment.clone(),
             slices: portions.iter().map(Portion::planned).collect(),
             usual: pipeline.usual_time(&portions, &self.estimates),
-            ordered: pipeline.cut == Cut::Keys,
+            ordered: pipeline.cut.is_ordered(),
             repeatable: pipeline.repeatable,
             steady_marks: fragment.sink.layout == Layout::Result
                 && pipeline.writes_marks()

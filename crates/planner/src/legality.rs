@@ -175,8 +175,8 @@ pub fn check(fragment: &Fragment, cut: Cut, estimates: &Estimates) -> Result<()>
                 let sees_all =
                     join.build.broadcast.is_none() && matches!(cut, Cut::Buckets | Cut::Whole);
                 let decides_build = join.kind.preserves(Side::Build) && join.marks.is_none();
-                let finds_matches =
-                    join.build.broadcast.is_some() || !matches!(cut, Cut::Anywhere | Cut::Keys);
+                let finds_matches = join.build.broadcast.is_some()
+                    || !matches!(cut, Cut::Anywhere | Cut::Keys | Cut::Rows);
                 let draws = join.residual.iter().any(|&expr| estimates.expr(expr).volatile);
                 finds_matches && (sees_all || !decides_build) && !(draws && join.marks.is_some())
             }

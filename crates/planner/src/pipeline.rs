@@ -28,8 +28,17 @@ pub enum Cut {
     HotBuckets,
     /// Into ranges of the sort key.
     Keys,
+    /// Into ranges of the rows of a series, which keep their order.
+    Rows,
     /// Not at all.
     Whole,
+}
+
+impl Cut {
+    /// Whether the order of the slices is that of their rows.
+    pub fn is_ordered(self) -> bool {
+        matches!(self, Self::Keys | Self::Rows)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -155,6 +164,22 @@ impl Pipeline {
         };
         self.cut = cut;
         true
+    }
+
+    /// Has the slices keep the order of a series, if the pipeline takes its rows one by one.
+    pub fn keep_order(&mut self, estimates: &Estimates) {
+        use Operator::{Filter, Limit, Project, Unnest};
+        let goes_by_row = |step: &Step| {
+            matches!(step, Step::Apply(Filter(_) | Project(_) | Limit { .. } | Unnest { .. }))
+        };
+        if let Origin::Table(scan) = &self.source.origin
+            && estimates.tables[scan.table.index()].sorted_by.is_some()
+            && self.cut == Cut::Anywhere
+            && self.path.is_empty()
+            && self.steps.iter().all(goes_by_row)
+        {
+            self.cut = Cut::Rows;
+        }
     }
 
     /// Arranges to meet a build side bucket by bucket, if the rows are already hashed by `keys`.

@@ -248,12 +248,13 @@ impl Planner {
         stage.commit(slice, &finished.counts);
         self.allowance.earn(stage.forecast.commit(slice, &finished.counts));
         let (complete, count_varies) = (stage.slices_left == 0, stage.count_varies);
-        let mut decisive = complete;
+        let (mut decisive, leading) = (complete, stage.sample.written);
         self.record_spills(id, &finished.counts);
         for output in &finished.outputs {
             let exchange = self.estimates.exchange_mut(output.exchange);
             let fitted = exchange.size.bytes <= self.costs.broadcast_limit;
             exchange.add(holder, output, count_varies);
+            exchange.leading = exchange.leading.and(Some(leading));
             decisive |= fitted && exchange.size.bytes > self.costs.broadcast_limit;
             decisive |= exchange.has_enough();
         }
@@ -335,6 +336,13 @@ impl Planner {
             && stage.running
             && !stage.committed[slice]
             && (overflows || stage.overflowed || !counts.joins.is_empty())
+    }
+
+    /// An attempt's join has gone on on disk. Its stage may have been stopped since.
+    pub fn spilled(&mut self, id: StageId, join: JoinId, bytes: Bytes) -> Vec<Command> {
+        self.begin_event();
+        self.record_spill(id, join, bytes);
+        self.answer()
     }
 
     /// An attempt that has not committed, and perhaps never will, has counted this much.

@@ -175,6 +175,8 @@ pub struct Table {
     pub catalog_rows: Rows,
     /// The files, pinned for the whole query.
     pub files: Vec<ListedFile>,
+    /// Of a series: the order of its rows, which a limit and the client get to see.
+    pub sorted_by: Option<SortKey>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

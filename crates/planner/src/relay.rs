@@ -83,7 +83,7 @@ impl Planner {
                     Cut::Buckets => true,
                     // A relay would need second copies of what a lone such slice does not.
                     Cut::Whole | Cut::Anywhere => buckets.len() == 1 && stage.repeatable,
-                    Cut::HotBuckets | Cut::Keys => false,
+                    Cut::HotBuckets | Cut::Keys | Cut::Rows => false,
                 };
                 let relayed = calls_all.then(|| {
                     let merged = self.merge_states(parts, columns, fragment.steps.first(), forced);

@@ -5,7 +5,7 @@ use std::mem::take;
 use std::ops::Range;
 
 use pivotwell_protocol::{
-    ColumnId, Error, ExchangeId, JoinKind, Operator, Side, StageId, Strategy, Value,
+    ColumnId, Error, ExchangeId, JoinKind, Operator, Side, SqlState, StageId, Strategy, Value,
 };
 
 use crate::estimates::restricted;
@@ -15,6 +15,9 @@ use crate::plan::{Awaited, Origin, Plan, Recursive, Source};
 use crate::planner::{Command, Planner};
 use crate::stage::Launched;
 use crate::translate::{added_join, deduplicated};
+
+/// A coordinator keeps about 20 kB for each stage until its query ends. Only a recursion has so many.
+pub const MOST_STAGES: usize = 50_000;
 
 /// What is left of the pipeline that a stage was running.
 #[derive(Clone, Copy, PartialEq)]
@@ -34,7 +37,7 @@ impl Planner {
             self.commands.push(Command::Stop(id));
         }
         let stage = &self.stages[id.index()];
-        if stage.cut == Cut::Keys && stage.slices_left > 0 {
+        if stage.cut.is_ordered() && stage.slices_left > 0 {
             // Its slices are the order of the answer, which a second stage could not take up.
             self.commands.push(Command::Fail(Error::internal("an ordered result was halted")));
         }
@@ -213,6 +216,14 @@ impl Planner {
         }
         if parts.is_empty() {
             return Some(done);
+        }
+        if self.stages.len() > MOST_STAGES {
+            let message = format!("a recursion has not ended after {} rounds", number.1);
+            let error = Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+                .with_detail(format!("A query may have {MOST_STAGES} stages."))
+                .with_hint("Look for a cycle in its rows. UNION in place of UNION ALL may end it.");
+            self.commands.push(Command::Fail(error));
+            return None;
         }
         let mut round = step.clone();
         round.rewrite(&mut |node| match node {

@@ -27,6 +27,8 @@ const SHUFFLE_WAVES: usize = 3;
 /// The most of its inputs that one task should have to hold.
 const LARGEST_BUCKET_SLICE: Bytes = Bytes::mib(24);
 const LARGEST_SCAN_SLICE: Bytes = Bytes::mib(192);
+/// A slice of an answer lies whole on its worker, and then on the coordinator.
+const LARGEST_PAGE: Bytes = Bytes::mib(64);
 /// Slices take the coordinator's memory, and a series is one row group of any length. So a query
 /// may be only so many slices ahead of those that it has committed, and more in a large cluster.
 const SLICES_AHEAD: usize = 131_072;
@@ -125,13 +127,11 @@ impl Slicer<'_> {
                     _ if cut == Cut::Whole || self.estimates.filing == Some(Filing::OneFile) => {
                         vec![Portion::of_extents(wanted)]
                     }
-                    _ => spread(
-                        self.by_rows(&wanted)
-                            .into_iter()
-                            .flat_map(in_short_orders)
-                            .map(Portion::of_extents)
-                            .collect(),
-                    ),
+                    _ => {
+                        let slices = self.by_rows(&wanted).into_iter().flat_map(in_short_orders);
+                        let portions = slices.map(Portion::of_extents).collect();
+                        if cut == Cut::Rows { portions } else { spread(portions) }
+                    }
                 };
                 skipping::deal(&mut portions, skipped);
                 let awaited = match self.fragment.sink.layout {
@@ -145,7 +145,7 @@ impl Slicer<'_> {
             }
             (Origin::Sealed { parts, .. }, cut) => match cut {
                 Cut::Whole => vec![Portion::of_blocks(parts.clone(), ALL_BUCKETS, self.estimates)],
-                Cut::Anywhere => {
+                Cut::Anywhere | Cut::Rows => {
                     self.where_they_lie(parts, ALL_BUCKETS, self.count(0.0, SHUFFLE_WAVES))
                 }
                 Cut::Buckets => self.by_buckets(parts),
@@ -179,7 +179,19 @@ impl Slicer<'_> {
         };
         let long = (work / task.end).min((certain / task.end).max(guessed as f64));
         let count = ((work / task.start) as usize).min((slots * waves).max(long as usize));
-        count.min(self.costs.widest(work)).max(self.at_least).min(self.at_most).max(1)
+        let at_least = self.at_least.max(self.fewest_pages(*input_rows));
+        count.min(self.costs.widest(work)).max(at_least).min(self.at_most).max(1)
+    }
+
+    /// How many slices an answer from so many input `rows` needs for its size. Fan-out is left out, since
+    /// it is cut for once it has been counted.
+    fn fewest_pages(&self, rows: f64) -> usize {
+        let sink = &self.fragment.sink;
+        if sink.layout != Layout::Result || self.estimates.filing.is_some() {
+            return 0;
+        }
+        let bytes = rows * self.pipeline.flow.min(1.0) * self.estimates.width(&sink.columns);
+        (bytes / LARGEST_PAGE.0 as f64) as usize
     }
 
     fn by_rows(&self, extents: &[Extent]) -> Vec<Vec<Extent>> {
@@ -196,7 +208,7 @@ impl Slicer<'_> {
             let parts = ((rows / SMALLEST_PART_OF_ROW_GROUP) as usize).min(2 * self.costs.slots());
             count = count.min(extents.len().max(parts).max(self.at_least));
         }
-        count = count.max((bytes.0 / LARGEST_SCAN_SLICE.0) as usize);
+        count = count.max((bytes.0 / LARGEST_SCAN_SLICE.0) as usize).max(self.fewest_pages(rows));
         let target = (rows / count.clamp(1, at_most.max(1)) as f64).max(1.0);
         let units = extents.iter().flat_map(|extent| {
             let parts = (extent.len() as f64 / target).round().max(1.0) as u64;

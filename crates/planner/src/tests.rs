@@ -35,7 +35,12 @@ fn star(tables: &[Declared]) -> Query {
             (0..truth).step_by(ROW_GROUP as usize).map(|start| (truth - start).min(ROW_GROUP));
         let row_groups = groups.map(|rows| (Rows(rows), Bytes(rows * ROW_BYTES))).collect();
         let files = vec![ListedFile { file: Arc::default(), row_groups, zones: Arc::default() }];
-        listed.push(Table { name: name.into(), catalog_rows: Rows(catalog), files });
+        listed.push(Table {
+            name: name.into(),
+            catalog_rows: Rows(catalog),
+            files,
+            sorted_by: None,
+        });
         let (table, fields) =
             (TableId(listed.len() as u32 - 1), fields.iter().copied().enumerate().collect());
         Relation::Scan { table, fields, filters: Vec::new(), selectivity: 1.0 }
@@ -426,4 +431,27 @@ fn a_lookup_in_an_ordered_table_is_one_slice() {
     let [Piece::Rows(read)] = &only.slice.pieces[..] else { panic!("it reads other row groups") };
     assert_eq!(read.rows, 471 * ROW_GROUP..472 * ROW_GROUP);
     assert_eq!(story.planner.stages[0].input_rows, 1e8);
+}
+
+#[test]
+fn sec9_an_endless_recursion_fails_before_its_stages_fill_the_coordinator() {
+    let tables = [("seed", 1, 1), ("other", 1, 1)];
+    let mut query = star(&tables);
+    let [own, read, number] = [0, 2, 3].map(ColumnId);
+    query.columns.resize(4, query.columns[0].clone());
+    let step = Relation::Project {
+        input: Box::new(Relation::LastRound { columns: vec![(read, own)] }),
+        columns: vec![(own, pivotwell_protocol::Value::Column(read))],
+    };
+    let (seed, step) = (Box::new(query.root), Box::new(step));
+    query.root = Relation::Recursive { seed, step, columns: vec![own], distinct: None, number };
+    let mut story = Story::of(query, &tables, Settings::default());
+    story.run_until(|it| it.stages.len() > 10);
+    let (stages, finished) = (crate::remainder::MOST_STAGES, story.planner.stages[0].clone());
+    story.planner.stages.resize(stages, finished);
+    story.stages.resize(stages, story.stages[0].clone());
+    // A story panics with the error of a query that fails.
+    let run = std::panic::AssertUnwindSafe(|| story.run_until(|it| it.stages.len() > stages + 10));
+    let error = std::panic::catch_unwind(run).unwrap_err().downcast::<String>().unwrap();
+    assert!(error.contains("a recursion has not ended after"), "{error}");
 }

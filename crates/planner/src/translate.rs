@@ -197,10 +197,13 @@ impl Translator<'_> {
                 self.project(input, columns)
             }
             Relation::Sort { input, keys } => {
-                let sort = Operator::Sort { keys, fetch: most };
+                let sort = Operator::Sort { keys: keys.clone(), fetch: most };
                 let mut plan = self.plan(*input);
                 if most.is_some() {
-                    plan = plan.apply(sort.clone());
+                    plan = match comes_sorted(&plan, &keys, self.estimates) {
+                        true => plan.apply(Operator::Limit { skip: 0, fetch: most }),
+                        false => plan.apply(sort.clone()),
+                    };
                 }
                 plan.apply_after(together, sort).apply(limit)
             }
@@ -215,6 +218,26 @@ impl Translator<'_> {
                 plan.apply_after(together, Operator::Sort { keys, fetch: most }).apply(limit)
             }
         }
+    }
+}
+
+/// Whether `plan` only filters, projects and limits a series whose own order these `keys` are.
+pub(crate) fn comes_sorted(plan: &Plan, keys: &[SortKey], estimates: &Estimates) -> bool {
+    match (plan, keys) {
+        (Plan::Source(source), &[key]) if let Origin::Table(scan) = &source.origin => {
+            estimates.tables[scan.table.index()].sorted_by == Some(key)
+        }
+        (Plan::Apply(apply), &[key]) => match &apply.operator {
+            Operator::Filter(_) | Operator::Limit { .. } => {
+                comes_sorted(&apply.input, keys, estimates)
+            }
+            Operator::Project(columns) => columns.iter().any(|&(own, value)| {
+                matches!(value, Value::Column(column) if own == key.column
+                    && comes_sorted(&apply.input, &[SortKey { column, ..key }], estimates))
+            }),
+            _ => false,
+        },
+        _ => false,
     }
 }
 

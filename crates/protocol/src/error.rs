@@ -45,6 +45,29 @@ impl Error {
         Self::new(SqlState::ADMIN_SHUTDOWN, "the coordinator is shutting down")
     }
 
+    /// Whether what has failed may have taken effect all the same.
+    pub fn is_in_doubt(&self) -> bool {
+        self.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN
+    }
+
+    /// For an error that follows a commit or an export. With any other state, its client would take
+    /// it that nothing has changed.
+    #[must_use]
+    pub fn after_effect(self) -> Self {
+        self.in_doubt("the changes have been made, but their outcome could not be delivered")
+    }
+
+    /// An error that leaves the outcome open, and has this one as its cause.
+    #[must_use]
+    pub fn in_doubt(self, message: &str) -> Self {
+        if self.is_in_doubt() {
+            return self;
+        }
+        Self::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message)
+            .with_detail(format!("The cause: {self}."))
+            .with_hint("Look for the changes before you make them again.")
+    }
+
     /// Whether the catalog's database could not be reached, so that trying again may help.
     pub fn is_catalog_away(&self) -> bool {
         [SqlState::CANNOT_CONNECT_NOW, SqlState::TRANSACTION_RESOLUTION_UNKNOWN]

@@ -65,6 +65,8 @@ pub enum Order {
         recoverable: bool,
         payer: crate::Payer,
         owners: crate::Owners,
+        /// The least memory that any worker has. What this one writes, that one may have to read.
+        smallest_budget: Bytes,
     },
     /// Replaces any earlier manifest of the same exchange, for the tasks that come after it.
     Seal { query: QueryId, manifest: Arc<Manifest> },
@@ -91,6 +93,11 @@ pub enum Order {
     Detours(Vec<String>),
     /// The worker at this address cannot call this one, so the link should be checked from here too.
     Probe(String),
+    /// The holder at this address is silent, and may well come back. For [`Pace::patience`] from now,
+    /// no read of its outputs gives up.
+    Await(String),
+    /// Discards one output of a finished attempt, and keeps its others.
+    Discard { query: QueryId, attempt: AttemptId, exchange: ExchangeId },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -320,4 +327,7 @@ pub enum Failure {
     /// attempts may be named too.
     #[error(transparent)]
     Fatal(Error),
+    /// Its query has most of this worker's disk, and needs more. Another worker may have the room.
+    #[error(transparent)]
+    Outgrown(Error),
 }

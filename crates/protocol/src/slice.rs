@@ -68,8 +68,8 @@ pub struct File {
     /// Set if its footer was not read. It is then taken to have this many rows, and the worker
     /// scales each [`FileRows`] to the true number, so that they still cover it exactly once.
     pub nominal_rows: Option<Rows>,
-    /// Columns that have one value in all of its rows, as text. A table's partition columns are not
-    /// read from the file. Any other has this value only if the file lacks it.
+    /// Columns that have one value in all of its rows, as text. If it has a partition column, it must
+    /// agree. Any other has this value only if the file lacks it.
     pub constants: Arc<[(String, Option<String>)]>,
     /// The positions of its deleted rows, as a 64-bit Roaring bitmap. Empty if there are none.
     pub deleted: bytes::Bytes,

@@ -3,6 +3,7 @@
 //! A file never changes, and its id is never used again. A copy belongs to a disk, whatever the
 //! name or the address of the worker that has that disk now.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
@@ -93,7 +94,7 @@ impl Holder {
 /// In how many zones these disks are.
 pub fn count_zones<'a>(disks: impl IntoIterator<Item = &'a Holder>) -> usize {
     let zones = disks.into_iter().map(|it| it.zone.as_ref().ok_or(it.disk));
-    zones.collect::<std::collections::BTreeSet<_>>().len()
+    zones.collect::<BTreeSet<_>>().len()
 }
 
 /// All of `disks`, which are in the order of their ids, in the order in which to ask them for a copy
@@ -186,7 +187,7 @@ pub enum FileRequest {
     Remember { commit: CommitId, replica_set: Vec<String> },
     /// If `fence`, no [`Self::Remove`] that rests on an earlier inventory is obeyed from now on.
     Inventory { fence: bool },
-    /// `set_aside` are moved to a folder that only a person empties.
+    /// `set_aside` are moved to a folder in which only a person deletes.
     Remove { inventory: u64, delete: Vec<FileId>, set_aside: Vec<FileId> },
     /// Answered with the disk's [`ReplicaStatus`].
     DescribeReplica,
@@ -194,6 +195,10 @@ pub enum FileRequest {
     ExtendReplica(RecordPiece),
     /// The bytes of the replica's records, oldest first.
     ReadReplica,
+    /// Like [`Self::DescribeReplica`], but from memory, so that it waits for no write.
+    RecallReplica,
+    /// Make copies again of these files that were set aside.
+    TakeBack(Vec<FileId>),
 }
 
 /// What a disk knows of the catalog. Every disk has a commit id, and a few have a replica: a snapshot,
@@ -208,6 +213,8 @@ pub struct ReplicaStatus {
     pub was_put_back: bool,
     /// Its worker had another name when it was last told, so it knows nothing of what this name was sent.
     pub was_renamed: bool,
+    /// Its worker has been stopped, paused or cut off since it was last told.
+    pub was_away: bool,
     /// How far its replica goes without a gap.
     pub head: Option<ReplicaMark>,
     /// So many records follow its snapshot that a new one should take their place.
@@ -247,8 +254,7 @@ pub struct RecordPiece {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RecordEnd {
     pub span: RecordSpan,
-    /// Commits that the sender's catalog has: the last of each epoch since the span began, and those
-    /// that the disk last reported.
+    /// Commits that the sender's catalog has, or has given up: the last of each epoch that matters.
     pub known: Vec<CommitId>,
     pub replica_set: Vec<String>,
 }
@@ -257,7 +263,7 @@ impl RecordEnd {
     /// Whether a disk that remembers `commit` may take the record. It must not if that would cover
     /// up a commit which the sender's catalog lacks.
     pub fn may_follow(&self, commit: CommitId) -> bool {
-        commit.revision > self.span.mark.commit.revision || commit.is_implied_by(&self.known)
+        commit.is_implied_by(&self.known)
     }
 }
 
@@ -306,6 +312,8 @@ pub struct Inventory {
     /// How much more it can store.
     pub room: Bytes,
     pub copies: Vec<(FileId, Bytes, Health)>,
+    /// Those of which it has no copy.
+    pub set_aside: BTreeSet<FileId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 use derive_more::AddAssign;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, Bytes, Fragment, Rows, Size, StageId};
+use crate::{AttemptId, Bytes, Fragment, JoinId, Rows, Size, StageId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Usage {
@@ -30,6 +30,8 @@ pub struct AttemptUsage {
     pub restarted: Duration,
     /// Of a finished attempt: the most frequent keys of its hashed output, as text.
     pub hot_keys: Vec<(String, Rows)>,
+    /// The joins that have gone on on disk, in any of its tries, with the bytes so far.
+    pub spilled_joins: Vec<(JoinId, Bytes)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

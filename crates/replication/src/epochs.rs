@@ -31,6 +31,8 @@ pub struct Activity {
 pub struct Epoch {
     /// The revision of its last commit, or 0.
     pub committed: u64,
+    /// Its later commits up to this revision were seen, and the catalog has gone on without them.
+    pub given_up: u64,
     /// It can commit nothing more.
     pub closed: bool,
     /// The catalog was restored, and may not know all that it committed.
@@ -51,6 +53,12 @@ pub enum Fate {
     SetAside,
 }
 
+impl Epoch {
+    fn accounted_for(&self) -> u64 {
+        self.committed.max(self.given_up)
+    }
+}
+
 impl Epochs {
     /// The last commit.
     pub fn last_commit(&self) -> Option<CommitId> {
@@ -59,20 +67,43 @@ impl Epochs {
         commit_ids.filter(|commit| commit.revision > 0).max()
     }
 
-    /// Whether the catalog has this commit, or has been accepted without it. If not, it is older
-    /// than the disk that remembers the commit, or is another cluster's.
-    pub fn know(&self, commit: CommitId) -> bool {
-        commit.revision == 0
-            || self
-                .0
-                .get(&commit.epoch)
-                .is_some_and(|it| it.doubted || it.committed >= commit.revision)
-            || self.last_commit().is_some_and(|last| has_leapt(commit.revision, last.revision))
+    /// Whether the commit is in the catalog's history.
+    pub fn have(&self, commit: CommitId) -> bool {
+        commit.revision <= self.0.get(&commit.epoch).map_or(0, |it| it.committed)
     }
 
-    /// A commit that the disk remembers, and the catalog lacks.
+    /// Whether the catalog has the commit, or has seen it and given it up. If not, it is older than
+    /// the disk that remembers the commit, or their histories have parted.
+    pub fn account_for(&self, commit: CommitId) -> bool {
+        commit.revision <= self.0.get(&commit.epoch).map_or(0, Epoch::accounted_for)
+    }
+
+    /// The last commit of each epoch that the catalog [accounts for](Self::account_for).
+    pub fn accounted_for(&self) -> impl Iterator<Item = CommitId> {
+        let all =
+            self.0.iter().map(|(&epoch, it)| CommitId { revision: it.accounted_for(), epoch });
+        all.filter(|commit| commit.revision > 0)
+    }
+
+    /// A commit that the disk remembers, and the catalog does not account for.
     pub fn first_unknown(&self, disk: &ReplicaStatus) -> Option<CommitId> {
-        disk.commits().find(|&commit| !self.know(commit))
+        disk.commits().find(|&commit| !self.account_for(commit))
+    }
+
+    /// What a record since that revision may replace on the disk. It is all that the catalog accounts
+    /// for, less the epochs that cannot matter to this disk.
+    pub fn replaceable_on(&self, disk: &ReplicaStatus, since: u64) -> Vec<CommitId> {
+        let matters = |last: &CommitId| {
+            last.revision > since
+                || !self.have(*last)
+                || disk.commits().any(|it| it.epoch == last.epoch)
+        };
+        self.accounted_for().filter(matters).collect()
+    }
+
+    /// A replica of a history that has been given up is as good as none, whatever its revision.
+    pub fn vet(&self, disk: &mut ReplicaStatus) {
+        disk.head.take_if(|head| !self.have(head.commit) && self.account_for(head.commit));
     }
 
     /// No query reads the table as of an earlier revision, and none will.

@@ -15,12 +15,23 @@ const MOST_AT_ONCE: usize = 128;
 /// The files of one table that are to become one. It may be none.
 pub fn to_merge(files: impl Iterator<Item = (FileId, Rows, Bytes)>) -> Vec<FileId> {
     let mut by_size = BTreeMap::<u32, Vec<FileId>>::new();
-    for (id, rows, _) in files.filter(|&(_, rows, size)| rows < ENOUGH_ROWS && size < ENOUGH_BYTES)
-    {
+    for (id, rows, _) in files.filter(is_small) {
         by_size.entry(rows.0.max(1).ilog(GROWTH)).or_default().push(id);
     }
     let mut alike =
         by_size.into_values().find(|it| it.len() >= GROWTH as usize).unwrap_or_default();
     alike.truncate(MOST_AT_ONCE);
     alike
+}
+
+/// The same among a transaction's own files, whose rows are numbered by their order. The merged file
+/// comes last, so only the last files can become one.
+pub fn last_to_merge(files: &[(FileId, Rows, Bytes)]) -> Vec<FileId> {
+    let last = files.rsplit(|it| !is_small(it)).next().unwrap_or_default();
+    let first = to_merge(last.iter().copied()).first().copied();
+    last.iter().map(|it| it.0).skip_while(|id| Some(*id) != first).collect()
+}
+
+fn is_small(&(_, rows, size): &(FileId, Rows, Bytes)) -> bool {
+    rows < ENOUGH_ROWS && size < ENOUGH_BYTES
 }

@@ -9,18 +9,26 @@
 
 use std::collections::BTreeMap;
 
-use pivotwell_protocol::ReplicaStatus;
+use pivotwell_protocol::{CommitId, ReplicaStatus};
 
-use crate::{Epochs, ReplicaSet};
+use crate::{Epochs, ReplicaSet, has_leapt};
 
 /// What a worker's disk says of the catalog.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Report {
+    /// It has not answered since the coordinator started.
+    Unheard,
+    /// It has, but does not now.
     Silent,
+    /// `pivotwell cluster` has been started without it, which is the word that it is gone.
+    Removed,
     /// It holds no commit id that it was told under this name, so it may lack any.
     Empty,
     /// The catalog has its last commit, but its folder has been put back from a copy.
     PutBack,
+    /// The catalog has its last commit, but its worker has been stopped or out of touch since it was
+    /// last told. Meanwhile it may have been given up, or its disk rolled back by a snapshot.
+    WasAway,
     /// The catalog has its last commit.
     Agrees,
     /// It remembers a commit that the catalog lacks.
@@ -30,12 +38,10 @@ pub enum Report {
 /// What the commit id in the coordinator's own folder says of the catalog.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum LocalRecord {
-    /// The catalog has it. It is untouched, and no other coordinator is known to have committed.
-    Complete,
-    /// There is none, or other coordinators have committed too.
-    Partial,
-    /// The folder may have been rolled back, and so may the catalog with it.
-    Suspect,
+    /// The catalog has it. The folder is untouched, and its machine has not restarted.
+    Intact,
+    /// There is none, or it may have been rolled back along with the catalog.
+    Lost,
     /// The catalog lacks it.
     Ahead,
 }
@@ -46,11 +52,18 @@ pub struct Evidence<'a> {
     /// Of all workers that the catalog lists or that have joined, by name.
     pub reports: &'a BTreeMap<String, Report>,
     pub local_record: LocalRecord,
-    /// The catalog has been restored, copied or failed over since it was last proven.
-    pub has_moved: bool,
-    pub has_stored_tables: bool,
-    /// The silent workers have had a moment to answer.
-    pub has_waited: bool,
+    pub origin: Origin,
+    pub has_commits: bool,
+}
+
+/// Where the database comes from, as seen from the one in which the catalog was last proven.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Origin {
+    /// As far as it shows. It may have been rolled back in place.
+    Same,
+    Standby,
+    /// A backup, a dump or a copy of the file, of any age.
+    Copy,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -71,8 +84,13 @@ impl Report {
             None => Self::Empty,
             Some(_) if status.was_renamed => Self::Empty,
             Some(_) if status.was_put_back => Self::PutBack,
+            Some(_) if status.was_away => Self::WasAway,
             Some(_) => Self::Agrees,
         }
+    }
+
+    fn is_silent(self) -> bool {
+        matches!(self, Self::Unheard | Self::Silent)
     }
 
     /// What a disk says for a name that it had before. Another disk may have had that name since, and
@@ -85,74 +103,157 @@ impl Report {
     }
 }
 
+impl LocalRecord {
+    /// The record holds no data, so any later acceptance overrules it, also one that did not see it.
+    pub fn is_ahead(recorded: CommitId, epochs: &Epochs) -> bool {
+        let is_overruled = |last: CommitId| has_leapt(recorded.revision, last.revision);
+        !epochs.account_for(recorded) && !epochs.last_commit().is_some_and(is_overruled)
+    }
+}
+
+impl Evidence<'_> {
+    fn is_vouched_for(&self) -> bool {
+        self.local_record == LocalRecord::Intact && self.origin != Origin::Copy
+    }
+
+    /// Whether a proof needs disks that may have been rolled back. If it is wrong, they will have followed
+    /// two histories, so the catalog must not [outvote](crate::History::outvotes) the other.
+    pub fn rests_on_doubtful_disks(&self) -> bool {
+        let is_doubtful = |worker: &str| match self.reports.get(worker) {
+            Some(Report::Agrees) => false,
+            Some(Report::WasAway) => !self.is_vouched_for(),
+            _ => true,
+        };
+        !self.set.members.is_empty() && self.set.could_hide_a_commit(is_doubtful)
+    }
+
+    /// Whether the catalog would be current if the disks that are ahead were empty.
+    pub fn holds_without_those_ahead(&self) -> bool {
+        let mut reports = self.reports.clone();
+        reports.values_mut().filter(|it| **it == Report::Ahead).for_each(|it| *it = Report::Empty);
+        judge(&Evidence { reports: &reports, ..*self }) == Verdict::Current
+    }
+}
+
 pub fn judge(evidence: &Evidence<'_>) -> Verdict {
-    let &Evidence { set, reports, local_record, has_moved, has_stored_tables, has_waited } =
-        evidence;
+    let &Evidence { set, reports, local_record, origin, has_commits } = evidence;
     if local_record == LocalRecord::Ahead || reports.values().any(|it| *it == Report::Ahead) {
         return Verdict::Stale;
     }
-    let report = |worker: &str| reports.get(worker).copied().unwrap_or(Report::Silent);
-    let is_a_replica_silent = set.workers().any(|it| report(it) == Report::Silent);
+    let report = |worker: &str| reports.get(worker).copied().unwrap_or(Report::Unheard);
+    // Once all have answered, none is left to know better.
+    let are_all_heard = set.workers().all(|it| report(it) != Report::Unheard);
+    let is_vouched_for = evidence.is_vouched_for();
     let is_unknown = |worker: &str| match report(worker) {
-        Report::Silent | Report::Empty => true,
-        // A whole cluster may have been copied. Once all have answered, none is left to know better.
-        Report::PutBack => is_a_replica_silent,
-        Report::Agrees | Report::Ahead => false,
+        Report::Unheard | Report::Silent => true,
+        Report::Empty => has_commits || origin != Origin::Same,
+        Report::Removed => !is_vouched_for,
+        Report::PutBack => set.workers().any(|it| report(it).is_silent()),
+        Report::WasAway => !are_all_heard && !is_vouched_for,
+        // A worker cannot tell a coordinator that is down from one that has gone on out of its reach.
+        Report::Agrees => !are_all_heard && origin == Origin::Copy,
+        Report::Ahead => false,
     };
-    if !set.could_hide_a_commit(is_unknown) {
-        return Verdict::Current;
-    }
-    let is_any_silent = is_a_replica_silent || reports.values().any(|it| *it == Report::Silent);
-    let is_current_without_replicas = match local_record {
-        _ if has_moved => false,
-        _ if set.members.is_empty() => true,
-        LocalRecord::Complete => has_waited || !is_any_silent,
-        // All nodes of such a cluster may have scratch disks, and it must start by itself.
-        LocalRecord::Partial => !is_any_silent && !has_stored_tables,
-        LocalRecord::Suspect | LocalRecord::Ahead => false,
+    let is_current = match set.members.is_empty() {
+        true => origin == Origin::Same && (is_vouched_for || !has_commits),
+        false => !set.could_hide_a_commit(is_unknown),
     };
-    match (is_current_without_replicas, is_any_silent) {
-        (true, _) => Verdict::Current,
-        (false, true) => Verdict::Waiting,
-        (false, false) => Verdict::Unprovable,
+    let mut all = set.workers().map(report).chain(reports.values().copied());
+    match is_current {
+        true => Verdict::Current,
+        false if all.any(Report::is_silent) => Verdict::Waiting,
+        false => Verdict::Unprovable,
     }
+}
+
+/// Whether a proof still holds, by what the replicas have said since a statement began.
+///
+/// If all have answered, it also holds though most have been emptied, so that they are filled again.
+pub fn renews(set: &ReplicaSet, report: impl Fn(&str) -> Report) -> bool {
+    let is_silent = |it: &str| report(it).is_silent();
+    let is_unknown =
+        |it: &str| is_silent(it) || matches!(report(it), Report::Empty | Report::PutBack);
+    set.workers().all(|it| report(it) != Report::Ahead)
+        && !(set.workers().any(is_silent) && set.could_hide_a_commit(is_unknown))
 }
 
 #[cfg(test)]
 mod tests {
-    use super::LocalRecord::{Complete, Partial, Suspect};
+    use super::LocalRecord::{Intact, Lost};
+    use super::Origin::*;
     use super::Report::*;
     use super::Verdict::*;
     use super::*;
     use crate::Replica;
 
+    fn named(reports: &[Report]) -> (ReplicaSet, BTreeMap<String, Report>) {
+        let named = reports.iter().enumerate().map(|(at, it)| (at.to_string(), *it));
+        let reports = BTreeMap::from_iter(named);
+        let members = reports.keys().map(|it| Replica { worker: it.clone(), zone: None });
+        (ReplicaSet { members: members.collect(), previous: Vec::new() }, reports)
+    }
+
     #[test]
     fn the_catalog_is_current_only_if_no_quorum_could_know_better() {
-        for (reports, local_record, has_moved, has_stored_tables, expected) in [
-            (&[Agrees, Agrees, Silent][..], Partial, true, true, Current),
-            (&[Agrees, Silent], Suspect, true, true, Current),
-            (&[Agrees, Agrees, Ahead], Complete, false, true, Stale),
-            (&[Agrees, Agrees, Agrees], LocalRecord::Ahead, false, true, Stale),
-            (&[Agrees, Empty, Silent], Partial, false, false, Waiting),
-            (&[Agrees, PutBack, Silent], Partial, false, true, Waiting),
-            (&[PutBack, PutBack, PutBack], Suspect, true, true, Current),
-            (&[Silent, Silent, Silent], Complete, false, true, Current),
-            (&[Silent, Silent, Silent], Complete, true, true, Waiting),
-            (&[Agrees, Empty, Empty], Partial, false, true, Unprovable),
-            (&[Empty, Empty, Empty], Partial, false, false, Current),
-            (&[Empty, Empty, Empty], Partial, true, false, Unprovable),
-            (&[Empty, Empty, Empty], Suspect, false, false, Unprovable),
-            (&[], Partial, false, false, Current),
-            (&[], Partial, true, false, Unprovable),
+        for (reports, local_record, origin, has_commits, expected) in [
+            (&[Agrees, Agrees, Unheard][..], Lost, Standby, true, Current),
+            (&[Agrees, Unheard], Lost, Same, true, Current),
+            (&[Agrees, Agrees, Unheard], Intact, Copy, true, Waiting),
+            (&[Agrees, Agrees, Empty], Lost, Copy, true, Current),
+            (&[Agrees, Agrees, Ahead], Intact, Same, true, Stale),
+            (&[Agrees, Agrees, Agrees], LocalRecord::Ahead, Same, true, Stale),
+            (&[Agrees, Empty, Unheard], Intact, Same, true, Waiting),
+            (&[Agrees, PutBack, Unheard], Intact, Same, true, Waiting),
+            (&[PutBack, PutBack, PutBack], Lost, Copy, true, Current),
+            (&[WasAway, WasAway, Unheard], Intact, Standby, true, Current),
+            (&[WasAway, WasAway, Unheard], Intact, Copy, true, Waiting),
+            (&[WasAway, Agrees, Unheard], Lost, Same, true, Waiting),
+            (&[WasAway, WasAway, Silent], Lost, Copy, true, Current),
+            (&[WasAway, WasAway, Empty], Lost, Copy, true, Current),
+            (&[WasAway, Removed, Removed], Intact, Same, true, Current),
+            (&[WasAway, Removed, Removed], Intact, Copy, true, Unprovable),
+            (&[Unheard, Unheard, Unheard], Intact, Same, true, Waiting),
+            (&[Agrees, Empty, Empty], Intact, Same, true, Unprovable),
+            (&[Empty, Empty, Empty], Lost, Same, true, Unprovable),
+            (&[Empty, Empty, Empty], Lost, Same, false, Current),
+            (&[], Lost, Same, false, Current),
+            (&[], Intact, Same, true, Current),
+            (&[], Lost, Same, true, Unprovable),
+            (&[], Lost, Copy, false, Unprovable),
         ] {
-            let named = reports.iter().enumerate().map(|(at, it)| (at.to_string(), *it));
-            let reports = &BTreeMap::from_iter(named);
-            let members = reports.keys().map(|it| Replica { worker: it.clone(), zone: None });
-            let set = &ReplicaSet { members: members.collect(), previous: Vec::new() };
-            let has_waited = true;
-            let evidence =
-                Evidence { set, reports, local_record, has_moved, has_stored_tables, has_waited };
-            assert_eq!(judge(&evidence), expected, "{reports:?} {local_record:?} {has_moved}");
+            let (set, reports) = &named(reports);
+            let evidence = Evidence { set, reports, local_record, origin, has_commits };
+            assert_eq!(judge(&evidence), expected, "{reports:?} {local_record:?} {origin:?}");
+        }
+    }
+
+    #[test]
+    fn ops25_a_proof_that_needs_a_disk_from_a_copy_is_doubtful() {
+        for (reports, local_record, expected) in [
+            (&[PutBack, PutBack, Empty][..], Intact, true),
+            (&[PutBack, Agrees, Agrees], Intact, false),
+            (&[WasAway, WasAway, Empty], Lost, true),
+            (&[WasAway, WasAway, Unheard], Intact, false),
+        ] {
+            let (set, reports) = &named(reports);
+            let evidence = Evidence { set, reports, local_record, origin: Same, has_commits: true };
+            assert_eq!((judge(&evidence), evidence.rests_on_doubtful_disks()), (Current, expected));
+        }
+    }
+
+    #[test]
+    fn gap3_a_proof_lapses_once_the_silent_replicas_could_be_a_quorum() {
+        for (reports, expected) in [
+            (&[Agrees, WasAway, Silent][..], true),
+            (&[Agrees, Silent], true),
+            (&[Agrees, Silent, Silent], false),
+            (&[Agrees, Empty, Silent], false),
+            (&[Agrees, Agrees, Ahead], false),
+            (&[Empty, Empty, Empty], true),
+            (&[], true),
+        ] {
+            let (set, reports) = named(reports);
+            assert_eq!(renews(&set, |it| reports[it]), expected, "{reports:?}");
         }
     }
 }

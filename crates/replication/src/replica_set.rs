@@ -18,6 +18,8 @@ pub const MOST_REPLICAS: usize = 5;
 /// A member that is away is not dropped from a set of this size, unless another takes its place. A
 /// set of two needs both, so it would tolerate no more failures, and could not use the one that returns.
 const FEWEST_BY_ABSENCE: usize = 3;
+/// Only an administrator's word leaves the catalog's last commits on one disk.
+const FEWEST_BY_DRAINING: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Replica {
@@ -51,7 +53,7 @@ pub enum Availability {
     Away,
     /// It has been away for so long that it should be replaced.
     Overdue,
-    /// It has been told to stop. It leaves the set, unless that would leave the set in one zone.
+    /// It has been told to stop. It leaves the set, unless that would leave one member or zone.
     Draining,
     Retiring,
 }
@@ -114,10 +116,14 @@ impl ReplicaSet {
         wanted.extend(overdue.into_iter().take(short).cloned());
         if let Some(zone) = wanted.first().map(|it| it.zone.clone()).filter(Option::is_some)
             && count_zones(&wanted) == 1
-            && let Some(apart) = draining.into_iter().find(|it| it.zone != zone)
+            && let Some(apart) = draining.iter().copied().find(|it| it.zone != zone)
         {
             wanted.truncate(MOST_REPLICAS - 1);
             wanted.push(apart.clone());
+        }
+        let short = FEWEST_BY_DRAINING.saturating_sub(wanted.len());
+        if !wanted.is_empty() {
+            wanted.extend(draining.into_iter().take(short).cloned());
         }
         wanted.sort();
         wanted
@@ -139,6 +145,25 @@ impl ReplicaSet {
         let next = Self { members, previous: self.settled().to_vec() };
         (!next.members.is_empty() && next.members != self.members && next.is_quorum(is_up_to_date))
             .then_some(next)
+    }
+
+    /// Whether the draining workers must stay until the set has changed: those that serve are no quorum
+    /// without them, and would be one of the next set, with the help of those that are `coming`.
+    pub fn awaits_handover(&self, candidates: &[Candidate], coming: impl Fn(&str) -> bool) -> bool {
+        let mut hoped = candidates.to_vec();
+        for it in hoped.iter_mut().filter(|it| coming(&it.replica.worker)) {
+            if matches!(it.availability, Availability::Away | Availability::Overdue) {
+                it.availability = Availability::Serving;
+            }
+        }
+        let serves = |all: &[Candidate], worker: &str| {
+            let mut serving = all.iter().filter(|it| it.availability == Availability::Serving);
+            serving.any(|it| it.replica.worker == worker)
+        };
+        let next = Self { members: self.wanted(&hoped), previous: Vec::new() };
+        !self.is_quorum(|it| serves(candidates, it))
+            && !next.members.is_empty()
+            && next.is_quorum(|it| serves(&hoped, it))
     }
 
     /// The set to go on with, if an administrator says that this worker is gone for good.
@@ -244,6 +269,24 @@ mod tests {
     }
 
     #[test]
+    fn ops12_a_drain_waits_only_for_a_handover_that_is_needed_and_can_come() {
+        for (members, previous, workers, coming, expected) in [
+            ("w1 w2", "", &[("w1", Draining), ("w2", Serving), ("w3", Away)][..], "w3", true),
+            ("w1 w2", "", &[("w1", Draining), ("w2", Overdue), ("w3", Serving)], "w2", true),
+            ("w2 w3", "w1 w2", &[("w1", Draining), ("w2 w3", Serving)], "", true),
+            ("a1 b1", "", &[("a1", Draining), ("b1", Serving), ("a2", Away)], "a2", true),
+            ("a1 b1", "", &[("a1", Draining), ("b1", Serving), ("b2", Away)], "b2", false),
+            ("w1 w2", "", &[("w1", Draining), ("w2", Serving), ("w3", Overdue)], "", false),
+            ("w1 w2 w3", "", &[("w1", Draining), ("w2 w3", Serving), ("w4", Away)], "w4", false),
+            ("w1 w2 w3", "", &[("w1 w2 w3", Draining)], "", false),
+        ] {
+            let awaits = set(members, previous)
+                .awaits_handover(&candidates(workers), |it| coming.contains(it));
+            assert_eq!(awaits, expected, "{members} with {workers:?}");
+        }
+    }
+
+    #[test]
     fn the_set_follows_the_workers_and_then_stays() {
         for (before, workers, after) in [
             ("", &[("w1", Serving)][..], "w1"),
@@ -257,7 +300,9 @@ mod tests {
             ("a1 a2 a3 b1", &[("a1 a2 a3", Serving), ("b1", Overdue)], "a1 a2 a3 b1"),
             ("w1 w2", &[("w1", Serving), ("w2", Retiring)], "w1"),
             ("w1", &[("w1", Retiring)], "w1"),
-            ("w1 w2 w3", &[("w1", Serving), ("w2 w3", Draining)], "w1"),
+            ("w1 w2 w3", &[("w1", Serving), ("w2 w3", Draining)], "w1 w2"),
+            ("w1 w2", &[("w1", Serving), ("w2", Draining)], "w1 w2"),
+            ("w1 w2", &[("w1 w3", Serving), ("w2", Draining)], "w1 w3"),
             ("a1 a2 b1 b2", &[("a1 a2", Serving), ("b1 b2", Draining)], "a1 a2 b1"),
             ("a1 a2 b1", &[("a1 a2", Serving), ("b1", Retiring)], "a1 a2"),
         ] {

@@ -292,7 +292,8 @@ fn epochs(epoch: Epoch) -> Epochs {
 fn a_stray_file_is_deleted_only_if_its_write_is_known_to_have_ended() {
     let activity = Activity { next_write: 2, open: [1].into(), ..Activity::default() };
     let fates = |closed, doubted| {
-        let epochs = epochs(Epoch { closed, doubted, activity: activity.clone(), committed: 5 });
+        let epochs =
+            epochs(Epoch { closed, doubted, activity: activity.clone(), ..Epoch::default() });
         let writes = [(1, 0), (1, 1), (1, 2), (2, 0)];
         let writes = writes.map(|(epoch, number)| WriteId { epoch: EpochId(epoch), number });
         writes.map(|write| epochs.fate(FileId { write, part: 0 }))
@@ -307,7 +308,7 @@ fn a_stray_file_is_deleted_only_if_its_write_is_known_to_have_ended() {
 fn a_catalog_knows_only_its_own_past_however_far_it_has_gone_on() {
     let mut epochs = epochs(Epoch { committed: 5, ..Epoch::default() });
     epochs.0.insert(EpochId(2), Epoch { committed: 90, ..Epoch::default() });
-    let knows = |revision, epoch| epochs.know(CommitId { revision, epoch: EpochId(epoch) });
+    let knows = |revision, epoch| epochs.account_for(CommitId { revision, epoch: EpochId(epoch) });
     assert_eq!([knows(5, 1), knows(6, 1), knows(1, 3)], [true, false, false]);
 }
 

@@ -2,13 +2,13 @@
 //!
 //! Bytes are claimed before they are written. The last part of the budget is kept from the user
 //! who has most: that user's largest queries fail, and the others go on in the room that is left.
+//! The same holds when the file system fills before the budget does.
 //! Stored files leave a part of the budget to queries, so that a full disk can still be read.
 //! No byte of a spill file is used before it has been verified.
 
 mod checksums;
 mod seekable;
 
-use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
@@ -17,7 +17,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use datafusion::common::Result;
+use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::spill_file::{SpillFile, SpillWriter, TempFileFactory};
 use futures::{Stream, stream};
 use parking_lot::Mutex;
@@ -29,9 +29,12 @@ use tempfile::TempPath;
 use self::checksums::{Checksums, unreadable};
 pub use self::seekable::SeekableSpill;
 use crate::failure::raise;
+use crate::holdings::{Evictions, Holdings};
 
 const KEPT_FROM_LARGEST_PERCENT: u64 = 10;
 const KEPT_FROM_TABLES_PERCENT: u64 = 15;
+/// Queries that have less than this together are not why a file system is full.
+const LEAST_TO_BLAME: Bytes = Bytes::mib(16);
 const READ_BYTES: usize = 128 << 10;
 
 /// Creates a folder for files that need not outlive the process, or empties it.
@@ -53,21 +56,9 @@ pub struct Disk {
 
 #[derive(Debug, Default)]
 struct Usage {
-    total: u64,
-    /// The part of the total that is in stored files.
+    /// In stored files.
     kept: u64,
-    /// Only those that have bytes on disk.
-    queries: HashMap<QueryId, Holding>,
-    /// Of the queries that are open.
-    payers: HashMap<QueryId, Payer>,
-}
-
-#[derive(Debug, Default)]
-struct Holding {
-    bytes: u64,
-    payer: Payer,
-    /// It was chosen when another query found the disk, or their user's part of it, nearly full.
-    must_go: bool,
+    scratch: Holdings,
 }
 
 /// The bytes of one file. They are given back when this is dropped.
@@ -92,7 +83,7 @@ impl Disk {
 
     /// How much is in use, and how much may be.
     pub fn fill(&self) -> (Bytes, Bytes) {
-        (Bytes(self.usage.lock().total), self.limit)
+        (Bytes(self.usage.lock().total()), self.limit)
     }
 
     pub fn claim(self: &Arc<Self>, query: QueryId) -> Claim {
@@ -102,7 +93,6 @@ impl Disk {
     /// For a stored file that has `bytes` already, whether or not there is room for them.
     pub fn keep(self: &Arc<Self>, bytes: Bytes) -> Kept {
         let mut usage = self.usage.lock();
-        usage.total += bytes.0;
         usage.kept += bytes.0;
         Kept { disk: self.clone(), bytes: bytes.0 }
     }
@@ -113,7 +103,7 @@ impl Disk {
 
     fn room(&self, usage: &Usage) -> u64 {
         let most = self.limit.0 - self.limit.0 / 100 * KEPT_FROM_TABLES_PERCENT;
-        most.saturating_sub(usage.kept).min(self.limit.0.saturating_sub(usage.total))
+        most.saturating_sub(usage.kept).min(self.limit.0.saturating_sub(usage.total()))
     }
 
     /// Makes the query's spill files, in `folder`. All bytes that go into them are added to `written`.
@@ -128,42 +118,44 @@ impl Disk {
 
     /// Fails if the query has to make room for others.
     pub fn check(&self, query: QueryId) -> Result<(), Failure> {
-        match self.usage.lock().queries.get(&query) {
-            Some(holding) if holding.must_go => Err(Failure::Query(self.full(holding.bytes))),
-            _ => Ok(()),
+        let scratch = &self.usage.lock().scratch;
+        match scratch.is_evicted(query) {
+            true => Err(Failure::Query(self.full(scratch.of(query)))),
+            false => Ok(()),
         }
     }
 
     pub fn enroll(&self, query: QueryId, payer: Payer) {
-        self.usage.lock().payers.insert(query, payer);
+        self.usage.lock().scratch.enroll(query, payer);
     }
 
     pub fn forget(&self, query: QueryId) {
-        self.usage.lock().payers.remove(&query);
+        self.usage.lock().scratch.forget(query);
     }
 
     /// The queries that have to make room. One whose client does not read runs no attempt that could
     /// find that out.
     pub fn evicted(&self) -> Vec<(QueryId, Error)> {
-        let usage = self.usage.lock();
-        let evicted = usage.queries.iter().filter(|(_, holding)| holding.must_go);
-        evicted.map(|(&query, holding)| (query, self.full(holding.bytes))).collect()
+        self.usage.lock().scratch.evicted().map(|(query, own)| (query, self.full(own))).collect()
+    }
+
+    pub fn evictions(&self) -> Evictions {
+        self.usage.lock().scratch.evictions()
     }
 
     fn take(&self, query: QueryId, bytes: u64) -> Result<(), Failure> {
         self.check(query)?;
-        let usage = &mut *self.usage.lock();
-        let payer = || usage.payers.get(&query).cloned().unwrap_or_default();
-        let new = || Holding { payer: payer(), ..Holding::default() };
-        let own = usage.queries.entry(query).or_insert_with(new);
-        (own.bytes, usage.total) = (own.bytes + bytes, usage.total + bytes);
-        let own = own.bytes;
-        let refusal = match usage.make_room(query, self.limit.0) {
-            false => Failure::Query(self.full(own)),
-            true if usage.total > self.limit.0 => Failure::Worker(self.full(own)),
+        let Usage { kept, scratch } = &mut *self.usage.lock();
+        let room = self.limit.0.saturating_sub(*kept);
+        let percent = u64::from(scratch.add(query, bytes).scratch_percent);
+        let refusal = match scratch.make_room(query, line_within(room), room / 100 * percent) {
+            false if percent < 100 - KEPT_FROM_LARGEST_PERCENT => Failure::Query,
+            false => Failure::Outgrown,
+            true if scratch.total() > room => Failure::Worker,
             true => return Ok(()),
         };
-        usage.release(query, bytes);
+        let refusal = refusal(self.full(scratch.of(query)));
+        scratch.release(query, bytes);
         Err(refusal)
     }
 
@@ -175,51 +167,21 @@ impl Disk {
                 Bytes(own)
             ))
             .with_hint(
-                "Look for a join that multiplies rows. Else add workers or raise --worker-disk.",
+                "Look for a join that multiplies rows. Else add workers, or raise --worker-disk if the \
+                 file system has the room.",
             )
     }
 }
 
 impl Usage {
-    /// Chooses queries that must go, until the rest are within the lines. Returns `false`, and
-    /// chooses no more, if it comes to the `asker`.
-    fn make_room(&mut self, asker: QueryId, limit: u64) -> bool {
-        let one_percent = limit.saturating_sub(self.kept) / 100;
-        let Payer { user, scratch_percent } = &self.queries[&asker].payer;
-        let line = limit.saturating_sub(self.kept) - one_percent * KEPT_FROM_LARGEST_PERCENT;
-        let own_line = one_percent * u64::from(*scratch_percent);
-        if self.total - self.kept <= line.min(own_line) {
-            return true;
-        }
-        let own_user = user.clone();
-        loop {
-            let staying = || self.queries.iter().filter(|(_, holding)| !holding.must_go);
-            let mut by_user = HashMap::<_, u64>::new();
-            staying().for_each(|(_, it)| *by_user.entry(&it.payer.user).or_default() += it.bytes);
-            let user =
-                match by_user.iter().max_by_key(|(user, bytes)| (**bytes, ***user == own_user)) {
-                    _ if by_user.get(&own_user).is_some_and(|bytes| *bytes > own_line) => &own_user,
-                    Some((greediest, _)) if by_user.values().sum::<u64>() > line => greediest,
-                    _ => return true,
-                };
-            let theirs = staying().filter(|(_, holding)| holding.payer.user == *user);
-            let largest = theirs.max_by_key(|(query, it)| (it.bytes, **query == asker));
-            match largest.map(|(query, _)| *query).filter(|query| *query != asker) {
-                Some(query) => self.queries.entry(query).or_default().must_go = true,
-                None => return false,
-            }
-        }
+    fn total(&self) -> u64 {
+        self.kept + self.scratch.total()
     }
+}
 
-    fn release(&mut self, query: QueryId, bytes: u64) {
-        self.total -= bytes;
-        if let Some(holding) = self.queries.get_mut(&query) {
-            holding.bytes -= bytes;
-            if holding.bytes == 0 {
-                self.queries.remove(&query);
-            }
-        }
-    }
+/// Past this, queries must make room.
+fn line_within(room: u64) -> u64 {
+    room - room / 100 * KEPT_FROM_LARGEST_PERCENT
 }
 
 impl Claim {
@@ -230,11 +192,21 @@ impl Claim {
         }
         Ok(())
     }
+
+    /// The failure of a write to its file. If the file system is full, others may have to make room.
+    pub fn unwritable(&self, cause: &io::Error) -> DataFusionError {
+        let (error, scratch) = (write_error(cause), &mut self.disk.usage.lock().scratch);
+        let room = scratch.total();
+        let is_largest = error.state == SqlState::DISK_FULL
+            && room >= LEAST_TO_BLAME.0
+            && !scratch.make_room(self.query, line_within(room), room);
+        raise(if is_largest { Failure::Outgrown(error) } else { Failure::Worker(error) })
+    }
 }
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        self.disk.usage.lock().release(self.query, *self.bytes.get_mut());
+        self.disk.usage.lock().scratch.release(self.query, *self.bytes.get_mut());
     }
 }
 
@@ -248,7 +220,6 @@ impl Kept {
                 .with_hint("Drop tables, add workers, or raise --worker-disk.");
             return Err(raise(Failure::Worker(error)));
         }
-        usage.total += bytes;
         usage.kept += bytes;
         self.bytes += bytes;
         Ok(())
@@ -257,9 +228,7 @@ impl Kept {
 
 impl Drop for Kept {
     fn drop(&mut self) {
-        let mut usage = self.disk.usage.lock();
-        usage.total -= self.bytes;
-        usage.kept -= self.bytes;
+        self.disk.usage.lock().kept -= self.bytes;
     }
 }
 
@@ -281,10 +250,14 @@ pub fn read_range(file: &File, range: Range<u64>) -> io::Result<Option<bytes::By
 }
 
 /// The failure of a write that the budget allowed. Another worker may do better.
-pub fn unwritable(cause: &io::Error) -> datafusion::error::DataFusionError {
+pub fn unwritable(cause: &io::Error) -> DataFusionError {
+    raise(Failure::Worker(write_error(cause)))
+}
+
+fn write_error(cause: &io::Error) -> Error {
     let message = format!("a worker cannot write to its disk: {cause}");
-    let error = Error::new(SqlState::of_io(cause), message);
-    raise(Failure::Worker(error.with_hint("Check the disk that holds the worker's --dir.")))
+    Error::new(SqlState::of_io(cause), message)
+        .with_hint("Check the disk that holds the worker's --dir.")
 }
 
 struct Spills {
@@ -311,10 +284,10 @@ struct Appender {
 
 impl TempFileFactory for Spills {
     fn create_temp_file(&self, _: &str) -> Result<Arc<dyn SpillFile>> {
-        let file = tempfile::Builder::new().prefix("spill-").tempfile_in(&self.folder);
-        let path = file.map_err(|cause| unwritable(&cause))?.into_temp_path();
-        let checksums = Arc::new(Mutex::new(Checksums::new(READ_BYTES)));
         let claim = Arc::new(self.disk.claim(self.query));
+        let file = tempfile::Builder::new().prefix("spill-").tempfile_in(&self.folder);
+        let path = file.map_err(|cause| claim.unwritable(&cause))?.into_temp_path();
+        let checksums = Arc::new(Mutex::new(Checksums::new(READ_BYTES)));
         Ok(Arc::new(Spill { path, claim, written: self.written.clone(), checksums }))
     }
 }
@@ -340,8 +313,10 @@ impl SpillFile for Spill {
     }
 
     fn open_writer(&self) -> Result<Box<dyn SpillWriter>> {
-        let file =
-            File::options().append(true).open(&self.path).map_err(|cause| unwritable(&cause))?;
+        let file = File::options()
+            .append(true)
+            .open(&self.path)
+            .map_err(|cause| self.claim.unwritable(&cause))?;
         Ok(Box::new(Appender {
             file,
             claim: self.claim.clone(),
@@ -354,7 +329,9 @@ impl SpillFile for Spill {
 impl Write for Appender {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.claim.grow(bytes.len()).map_err(io::Error::other)?;
-        self.file.write_all(bytes).map_err(|cause| io::Error::other(unwritable(&cause)))?;
+        self.file
+            .write_all(bytes)
+            .map_err(|cause| io::Error::other(self.claim.unwritable(&cause)))?;
         self.checksums.lock().append(bytes);
         self.written.fetch_add(bytes.len() as u64, Relaxed);
         Ok(bytes.len())
@@ -407,7 +384,7 @@ mod tests {
         let disk = Disk::new(Bytes(1000));
         let (large, small) = (disk.claim(QueryId(1)), disk.claim(QueryId(2)));
         large.grow(850).unwrap();
-        assert!(matches!(find(&large.grow(100).unwrap_err()), Some(Failure::Query(_))));
+        assert!(matches!(find(&large.grow(100).unwrap_err()), Some(Failure::Outgrown(_))));
         assert!(disk.check(QueryId(1)).is_ok());
 
         small.grow(100).unwrap();
@@ -415,6 +392,20 @@ mod tests {
         assert!(matches!(find(&small.grow(100).unwrap_err()), Some(Failure::Worker(_))));
         drop(large);
         small.grow(700).unwrap();
+    }
+
+    #[test]
+    fn big2_a_full_file_system_costs_the_query_that_has_most_unless_all_have_little() {
+        let full = |claim: &Claim| find(&claim.unwritable(&io::ErrorKind::StorageFull.into()));
+        let disk = Disk::new(Bytes::mib(1000));
+        let (large, small) = (disk.claim(QueryId(1)), disk.claim(QueryId(2)));
+        large.grow(1 << 20).unwrap();
+        assert!([&large, &small].iter().all(|it| matches!(full(it), Some(Failure::Worker(_)))));
+        large.grow(100 << 20).unwrap();
+        assert!(matches!(full(&large), Some(Failure::Outgrown(_))));
+        assert!(disk.evicted().is_empty());
+        assert!(matches!(full(&small), Some(Failure::Worker(_))));
+        assert!(disk.check(QueryId(1)).is_err() && disk.check(QueryId(2)).is_ok());
     }
 
     #[test]
@@ -478,8 +469,8 @@ mod tests {
         let mut writer = file.open_writer().unwrap();
         writer.write_all(&[0; 800]).unwrap();
         let refused = find(&writer.write_all(&[0; 800]).unwrap_err().into());
-        assert!(matches!(refused, Some(Failure::Query(e)) if e.state == SqlState::DISK_FULL));
+        assert!(matches!(refused, Some(Failure::Outgrown(e)) if e.state == SqlState::DISK_FULL));
         drop((writer, file));
-        assert_eq!((disk.usage.lock().total, dir.path().read_dir().unwrap().count()), (0, 0));
+        assert_eq!((disk.usage.lock().total(), dir.path().read_dir().unwrap().count()), (0, 0));
     }
 }

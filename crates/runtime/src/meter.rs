@@ -173,7 +173,7 @@ impl Meter {
             busy: Duration::from_nanos(take(&self.busy)),
             scanned: Bytes(take(&self.scanned)),
             restarted: Duration::from_nanos(take(&self.restarted)),
-            hot_keys: Vec::new(),
+            ..AttemptUsage::default()
         }
     }
 

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use pivotwell_protocol::{Order, Owners, Payer, Term, WorkerId};
+use pivotwell_protocol::{Bytes, Order, Owners, Payer, Term, WorkerId};
 
 use crate::context::Context;
 
@@ -13,11 +13,13 @@ pub struct Deployment {
     program: bytes::Bytes,
     payer: Payer,
     opened: BTreeSet<WorkerId>,
+    /// As of its first task.
+    smallest_budget: Option<Bytes>,
 }
 
 impl Deployment {
     pub fn new(program: bytes::Bytes) -> Self {
-        Self { program, payer: Payer::default(), opened: BTreeSet::new() }
+        Self { program, payer: Payer::default(), opened: BTreeSet::new(), smallest_budget: None }
     }
 
     pub fn charge_to(&mut self, payer: Payer) {
@@ -48,7 +50,12 @@ impl Deployment {
         if self.opened.insert(worker) {
             let (program, payer) = (self.program.clone(), self.payer.clone());
             let owners = owners.cloned().unwrap_or_default();
-            cx.send(worker, Order::Open { term, program, recoverable, payer, owners });
+            let smallest = || cx.workers.smallest_budget().unwrap_or_default();
+            let smallest_budget = *self.smallest_budget.get_or_insert_with(smallest);
+            cx.send(
+                worker,
+                Order::Open { term, program, recoverable, payer, owners, smallest_budget },
+            );
         }
     }
 

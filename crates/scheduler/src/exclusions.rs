@@ -1,4 +1,7 @@
 //! The workers that look healthy to the coordinator, but that one query avoids.
+//!
+//! Every verdict expires, since the trouble may have passed. It lasts twice as long each time, so trouble
+//! that stays costs ever less, and trouble that all workers have comes to exclude them all at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -7,21 +10,30 @@ use pivotwell_protocol::WorkerId;
 
 use crate::context::Context;
 use crate::ledger::Attempt;
-use crate::slow_holders::Complaints;
+use crate::slow_holders::{Complaint, Complaints};
 use crate::workers::{Worker, Workers};
 
 /// A worker is slow if another attempt at its slice took less than one part in this many of its time.
 const SLOW_FACTOR: u32 = 4;
+const FIRST_EXCLUSION: Duration = Duration::from_secs(2);
+/// To try a bad holder again costs far more than one failed task: all that it makes meanwhile.
+const FIRST_EXCLUSION_OF_A_HOLDER: Duration = Duration::from_secs(30);
+const LONGEST_EXCLUSION: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Debug, Default)]
 pub struct Exclusions {
-    /// Workers with trouble of their own, such as a full or damaged disk. The query does without them.
-    excluded: BTreeSet<WorkerId>,
+    /// Workers with trouble of their own, such as a full or damaged disk. The query does without each
+    /// until this time, and until it has more commits than these.
+    excluded: BTreeMap<WorkerId, (Duration, u64)>,
+    /// How long each worker's latest exclusion was.
+    lengths: BTreeMap<WorkerId, Duration>,
+    commits: u64,
     /// Workers that were found slow, and until when they are the query's last resort.
     slow: BTreeMap<WorkerId, Duration>,
     /// Every worker has been excluded once, so the trouble may well be the query's own.
     has_excluded_all: bool,
     complaints: Complaints,
+    filled_disks: BTreeSet<WorkerId>,
 }
 
 impl Exclusions {
@@ -31,7 +43,7 @@ impl Exclusions {
     }
 
     pub fn is_excluded(&self, worker: WorkerId) -> bool {
-        self.excluded.contains(&worker)
+        self.excluded.contains_key(&worker)
     }
 
     pub fn count(&self) -> usize {
@@ -59,24 +71,67 @@ impl Exclusions {
     /// Excludes `worker`, and says whether any other is left. If none is, the trouble was not the
     /// workers' own, and all are tried again in turn.
     pub fn exclude(&mut self, cx: &mut Context<'_>, worker: WorkerId) -> bool {
-        self.excluded.insert(worker);
+        self.exclude_for(cx, worker, FIRST_EXCLUSION)
+    }
+
+    /// Excludes a worker whose outputs could not be read.
+    pub fn exclude_holder(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
+        self.exclude_for(cx, worker, FIRST_EXCLUSION_OF_A_HOLDER);
+    }
+
+    /// As [`Self::exclude`], for a worker whose disk the query has filled. That seldom passes soon.
+    pub fn exclude_filled(&mut self, cx: &mut Context<'_>, worker: WorkerId) -> bool {
+        self.filled_disks.insert(worker);
+        self.exclude_for(cx, worker, FIRST_EXCLUSION_OF_A_HOLDER)
+    }
+
+    pub fn has_filled(&self, worker: WorkerId) -> bool {
+        self.filled_disks.contains(&worker)
+    }
+
+    fn exclude_for(&mut self, cx: &mut Context<'_>, worker: WorkerId, least: Duration) -> bool {
+        let end = match self.excluded.get(&worker) {
+            Some(&(end, _)) => end.max(cx.now + least),
+            None => cx.now + self.lengthen(worker, least),
+        };
+        self.excluded.insert(worker, (end, self.commits));
         if self.trusted(cx.workers).next().is_none() {
             cx.workers.readmit(cx.now);
         }
         let any_left = self.trusted(cx.workers).next().is_some();
         if !any_left {
-            (self.excluded, self.has_excluded_all) = ([worker].into(), true);
+            self.excluded.retain(|&other, _| other == worker);
+            self.has_excluded_all = true;
         }
         any_left
     }
 
-    /// Notes that `reader` waits far longer for `holder` than for others. Says whether so many do that
-    /// the holder is now avoided, for the rest of the query.
-    pub fn complain(&mut self, cx: &mut Context<'_>, reader: WorkerId, holder: WorkerId) -> bool {
-        let is_slow = self.complaints.add(reader, holder, cx.workers.count(), cx.now);
+    fn lengthen(&mut self, worker: WorkerId, least: Duration) -> Duration {
+        let length = self.lengths.entry(worker).or_default();
+        *length = (*length * 2).clamp(least, LONGEST_EXCLUSION);
+        *length
+    }
+
+    pub fn note_commit(&mut self) {
+        self.commits += 1;
+    }
+
+    /// Lifts the verdicts that have had their time, and returns the holders that are no longer slow.
+    /// A query that commits nothing keeps its exclusions, so that it runs out of workers and fails.
+    pub fn expire(&mut self, now: Duration) -> Vec<WorkerId> {
+        self.excluded.retain(|_, &mut (end, commits)| now < end || commits == self.commits);
+        let over = self.slow.extract_if(.., |_, until| *until <= now).map(|(worker, _)| worker);
+        over.filter(|&worker| self.complaints.pardon(worker)).collect()
+    }
+
+    /// Says whether the holder is now avoided.
+    pub fn complain(&mut self, cx: &mut Context<'_>, complaint: Complaint) -> bool {
+        let holder = complaint.holder;
+        let is_slow = self.complaints.add(complaint, cx.workers.count(), cx.now);
         if is_slow {
             cx.workers.rest(holder, cx.now);
-            self.slow.insert(holder, Duration::MAX);
+            let length = self.lengthen(holder, FIRST_EXCLUSION_OF_A_HOLDER);
+            self.slow.insert(holder, cx.now + length);
         }
         is_slow
     }

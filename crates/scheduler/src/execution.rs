@@ -2,12 +2,14 @@
 //! commands to the workers.
 //!
 //! Each part of [`QueryExecution`] owns its state. The decisions that span several parts are in the
-//! modules beneath this one: placement, speculation, recovery and takeover.
+//! modules beneath this one: placement, speculation, suspicion, recovery and takeover.
 
+mod outgrown;
 mod placement;
 mod recovery;
 mod speculation;
 mod state;
+mod suspicion;
 mod takeover;
 
 use std::borrow::Cow;
@@ -17,11 +19,12 @@ use pivotwell_planner::{Command, Planner};
 use pivotwell_protocol::profile::{AttemptOutcome, DiscardReason, Profile, Progress};
 use pivotwell_protocol::{
     Adaptation, AttemptId, Counts, Error, Failure, Finished, Order, Payer, PlanVersion, Result,
-    Term, Totals, WorkerId,
+    Term, Totals, Usage, WorkerId,
 };
 
 pub use self::placement::{Placing, WORKERS_CONSIDERED};
 use self::state::{QueryState, Standing};
+use self::suspicion::Suspicions;
 use self::takeover::Takeover;
 pub use self::takeover::{Replayed, cannot_resume};
 use crate::admission::Wait;
@@ -54,6 +57,7 @@ pub struct QueryExecution {
     takeover: Option<Takeover>,
     releases: Releases,
     exclusions: Exclusions,
+    suspicions: Suspicions,
     poison: Poison,
     files: MissingFiles,
     totals: Totals,
@@ -156,6 +160,7 @@ impl QueryExecution {
             takeover: None,
             releases: Releases::default(),
             exclusions: Exclusions::default(),
+            suspicions: Suspicions::default(),
             poison: Poison::default(),
             files: MissingFiles::default(),
             totals: Totals { plan_version: PlanVersion(1), ..Totals::default() },
@@ -200,16 +205,29 @@ impl QueryExecution {
     /// The coordinator itself stood still for `lapse`, which counts toward no timeout.
     pub fn forgive(&mut self, lapse: Duration) {
         self.files.forgive(lapse);
+        self.suspicions.forgive(lapse);
     }
 
     pub fn expenses(&mut self) -> &mut Expenses {
         &mut self.trace.expenses
     }
 
+    /// Takes what a worker has used, also for attempts that have failed or were dismissed.
+    pub fn used(&mut self, cx: &mut Context<'_>, worker: WorkerId, usage: Usage) {
+        for &(_, stage, ref attempt) in &usage.attempts {
+            for &(join, bytes) in &attempt.spilled_joins {
+                if self.planner.is_new_spill(stage, join) {
+                    self.enter(cx, &Entry::Spilled { stage, join, bytes });
+                }
+            }
+        }
+        self.trace.expenses.used(worker, usage);
+    }
+
     /// Notes what the query does until the next step. Returns for how long it has waited for nothing
     /// but its client, if it does.
     pub fn note_activity(&mut self, now: Duration, slots: u32) -> Option<Duration> {
-        let wait = self.ledger.attempts().is_empty().then(|| self.wait(now)).flatten();
+        let wait = self.is_at_rest().then(|| self.wait(now)).flatten();
         let activity = match wait {
             Some(Wait::Slots) => Activity::Queued,
             Some(Wait::Client) => Activity::WaitingForClient,
@@ -238,6 +256,9 @@ impl QueryExecution {
             }
             Entry::Refused { join, needed, available } => {
                 self.consult(cx, |planner| planner.refused(join, needed, available));
+            }
+            Entry::Spilled { stage, join, bytes } => {
+                self.consult(cx, |planner| planner.spilled(stage, join, bytes));
             }
             Entry::Committed { commit, ref address, ref finished } => {
                 self.committed(cx, commit, address, finished)
@@ -324,6 +345,7 @@ impl QueryExecution {
         if self.state.has_ended() {
             return;
         }
+        self.releases.collect(cx, self.term.query, &self.ledger);
         let delivered = self.releases.deliver(cx, self.term.query, &self.journal);
         let QueryState::Finishing(_, outcome) = &self.state else { return };
         // An error must not reach the client before the released rows, unless those are missing.
@@ -336,7 +358,13 @@ impl QueryExecution {
     /// Has workers stop these attempts, and drop what they wrote.
     fn dismiss(&mut self, cx: &mut Context<'_>, dismissed: Dismissed, reason: DiscardReason) {
         for (attempt, worker) in dismissed {
-            self.trace.ended(cx.now, attempt, AttemptOutcome::Dismissed);
+            let was_suspended = self.suspicions.forget(attempt);
+            let (outcome, reason) = match was_suspended {
+                true => (AttemptOutcome::Failed, DiscardReason::WorkerSilent),
+                false => (AttemptOutcome::Dismissed, reason),
+            };
+            self.totals.attempts_retried += u64::from(was_suspended);
+            self.trace.ended(cx.now, attempt, outcome);
             self.trace.expenses.dismissed(cx.now, attempt, reason);
             cx.send(worker, Order::Cancel { query: self.term.query, attempt });
         }
@@ -366,7 +394,7 @@ impl QueryExecution {
             return self.fail(error);
         }
         let Some(&attempt) = self.ledger.attempts().get(&id) else { return };
-        let mut finished = match outcome {
+        let finished = match outcome {
             Ok(finished) => finished,
             Err(failure) => return self.failed(cx, id, failure),
         };
@@ -383,21 +411,11 @@ impl QueryExecution {
                 "{id} reported outputs that its fragment does not have"
             )));
         }
-        let (exchange, rows) = (finished.outputs[0].exchange, finished.outputs[0].size.rows);
+        let rows = finished.outputs[0].size.rows;
         if !self.ledger.stage(attempt.stage).is_result() || rows.0 == 0 || self.recomputes(id) {
             return self.commit(cx, id, &finished);
         }
-        let holder = cx.address_of(attempt.worker);
-        let inline = finished.inline_result.take();
-        cx.actions.push(Action::Collect {
-            query: self.term.query,
-            attempt: id,
-            exchange,
-            holder,
-            rows,
-            inline,
-        });
-        self.releases.begin_collecting(id, finished);
+        self.releases.offer(attempt.slice, id, finished);
     }
 
     /// Whether the attempt's slice has committed before. A result slice is recomputed only for its
@@ -423,6 +441,7 @@ impl QueryExecution {
 
     fn commit(&mut self, cx: &mut Context<'_>, id: AttemptId, finished: &Finished) {
         let Some(&attempt) = self.ledger.attempts().get(&id) else { return };
+        self.exclusions.note_commit();
         self.poison.acquit(attempt.stage, attempt.slice);
         self.judge(cx, &attempt, &finished.counts);
         let address = cx.address_of(attempt.worker);

@@ -67,6 +67,12 @@ pub enum Entry<'a> {
         digest: u64,
         attempts_retried: u64,
     },
+    /// Some attempt has spilled, which may never commit or be counted.
+    Spilled {
+        stage: StageId,
+        join: JoinId,
+        bytes: Bytes,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -7,10 +7,12 @@
 //! Other modules may read its entries, but only the ledger's own methods change them. What those
 //! methods keep true is listed in [`invariants`].
 
+mod hot_buckets;
 mod invariants;
 mod losses;
 mod manifests;
 mod replicas;
+mod reserves;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,11 +24,13 @@ use pivotwell_protocol::{
     StageId, Step, WorkerId,
 };
 
+use self::hot_buckets::HotBuckets;
 pub use self::losses::{Loss, Moved};
 use self::manifests::Published;
 pub use self::manifests::blocks_of;
-pub use self::replicas::is_copier;
-use self::replicas::{Replica, copier_of};
+use self::replicas::Replica;
+pub use self::replicas::{copier_of, is_copier};
+use self::reserves::Reserves;
 use crate::journal::Commit;
 use crate::locality::Locality;
 
@@ -46,6 +50,7 @@ pub struct Ledger {
     attempts: BTreeMap<AttemptId, Attempt>,
     /// The stages that have slices waiting.
     wanting: BTreeSet<StageId>,
+    reserves: Reserves,
     next_attempt: AttemptId,
     /// How many more changes of a slice's state may pass before the invariants are checked again.
     changes_until_check: usize,
@@ -109,6 +114,8 @@ pub struct ExchangeEntry {
     pub outputs: Vec<OutputEntry>,
     /// The positions of the outputs that cannot be read at present.
     pub lost: BTreeSet<usize>,
+    /// Those of them whose slices have not been reopened. Only these need anything done about them.
+    pub unattended: BTreeSet<usize>,
     /// Some of its outputs could come out differently if they were computed again.
     unrepeatable: bool,
     /// The positions of such outputs that have rows, until their replicas are asked for.
@@ -120,6 +127,7 @@ pub struct ExchangeEntry {
     /// For each other exchange, the unrepeatable stages that wrote both: as their rows, or their marks.
     siblings: BTreeMap<ExchangeId, BTreeSet<StageId>>,
     published: Published,
+    hot_buckets: HotBuckets,
     /// If a relay writes the exchange: how many of its outputs have yet to be written for the first
     /// time.
     pub unwritten: usize,
@@ -343,15 +351,17 @@ impl Ledger {
         } else {
             self.wanting.insert(stage)
         };
-        let SliceState::Running { attempts } =
-            std::mem::replace(&mut entry.slices[slice].state, state)
-        else {
-            return Vec::new();
+        let mut dismissed = match state {
+            SliceState::Waiting | SliceState::Running { .. } => Vec::new(),
+            _ => self.reserves.settle((stage, slice), self.next_attempt),
         };
-        attempts
-            .into_iter()
-            .filter_map(|id| Some((id, self.attempts.remove(&id)?.worker)))
-            .collect()
+        if let SliceState::Running { attempts } =
+            std::mem::replace(&mut entry.slices[slice].state, state)
+        {
+            let running = |id| Some((id, self.attempts.remove(&id)?.worker));
+            dismissed.extend(attempts.into_iter().filter_map(running));
+        }
+        dismissed
     }
 
     fn running_mut(&mut self, attempt: &Attempt) -> Option<&mut Vec<AttemptId>> {
@@ -364,6 +374,11 @@ impl Ledger {
     /// Begins an attempt at a slice that is waiting, or a further one at a slice that is running.
     pub fn begin(&mut self, attempt: Attempt) -> AttemptId {
         let id = self.next_attempt.advance();
+        self.enlist(id, attempt);
+        id
+    }
+
+    fn enlist(&mut self, id: AttemptId, attempt: Attempt) {
         match self.running_mut(&attempt) {
             Some(attempts) => attempts.push(id),
             None => drop(self.set(
@@ -373,7 +388,6 @@ impl Ledger {
             )),
         }
         self.attempts.insert(id, attempt);
-        id
     }
 
     /// Gives up an attempt. Its slice waits again, unless another attempt is running it.
@@ -422,6 +436,7 @@ impl Ledger {
                 standby: Vec::new(),
             };
             exchange.published = Published::default();
+            exchange.hot_buckets.add(worker, output);
             let place = places.iter().find(|place| place.0 == output.exchange).map(|place| place.1);
             if !entry.stage.repeats(output.exchange) {
                 exchange.unrepeatable = true;
@@ -438,6 +453,7 @@ impl Ledger {
                 let before = std::mem::replace(&mut exchange.outputs[position], committed);
                 exchange.unwritten -= usize::from(before.address.is_empty());
                 exchange.lost.remove(&position);
+                exchange.unattended.remove(&position);
             } else {
                 places.push((output.exchange, exchange.outputs.len()));
                 exchange.outputs.push(committed);
@@ -471,7 +487,8 @@ impl Ledger {
             std::mem::replace(self, Self { next_attempt: self.next_attempt, ..Self::default() });
         let outputs = old.exchanges.values().flat_map(|exchange| &exchange.outputs);
         let running = old.attempts.iter().map(|(&id, attempt)| (id, attempt.worker));
-        running.chain(outputs.map(|output| (output.attempt, output.holder))).collect()
+        let committed = outputs.map(|output| (output.attempt, output.holder));
+        running.chain(committed).chain(old.reserves.all()).collect()
     }
 
     /// Forgets an exchange that nothing has read. Its slices may be running again for their marks,

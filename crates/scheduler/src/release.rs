@@ -3,6 +3,9 @@
 //! Each is released once, as a page, which fixes the numbers of its rows. It goes out once that is
 //! saved, and its worker keeps it until the client has all of it. A client that does not read holds
 //! back the slices of its own result, and nothing else.
+//!
+//! Any number of slices may be running when a client stops. So they are fetched only while the
+//! coordinator holds less than the widest window, and the others wait on their workers, uncommitted.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -55,6 +58,8 @@ struct Released {
 pub struct Releases {
     /// Result attempts that have finished on their workers, and are being fetched.
     collecting: BTreeMap<AttemptId, Finished>,
+    /// Those that wait on their workers for room, by slice.
+    unfetched: BTreeMap<(usize, AttemptId), Finished>,
     /// If the result is ordered: the slice that is due, and the later ones that have committed.
     due: usize,
     early: BTreeMap<usize, Page>,
@@ -131,24 +136,57 @@ impl Releases {
 
     /// Whether a slice of the result may begin. The one that is due never waits for later ones.
     pub fn admits(&self, slice: usize) -> bool {
-        let collecting: Bytes = self.collecting.values().map(|it| it.outputs[0].size.bytes).sum();
-        let unconsumed: Bytes = self.unconsumed.iter().map(|it| it.page.size.bytes).sum();
-        let early = || self.early.values().map(|page| page.size.bytes).sum::<Bytes>();
-        collecting + unconsumed < self.window.unwrap_or(WINDOW)
-            && (slice <= self.due || early() < WINDOW)
+        self.bytes_on_their_way() < self.window.unwrap_or(WINDOW)
+            && self.early_bytes_before(slice) < WINDOW
+            && self.unfetched.keys().next().is_none_or(|&(first, _)| slice < first)
     }
 
-    /// The coordinator has begun to fetch the rows of a result attempt.
-    pub fn begin_collecting(&mut self, attempt: AttemptId, finished: Finished) {
-        self.collecting.insert(attempt, finished);
+    fn bytes_on_their_way(&self) -> Bytes {
+        let collecting = self.collecting.values().map(|it| it.outputs[0].size.bytes);
+        collecting.chain(self.unconsumed.iter().map(|it| it.page.size.bytes)).sum()
+    }
+
+    /// The pages that wait for the slice that is due hold up every slice but that one.
+    fn early_bytes_before(&self, slice: usize) -> Bytes {
+        self.early.values().filter(|_| slice > self.due).map(|page| page.size.bytes).sum()
+    }
+
+    /// An attempt at this slice of the result has finished, and its rows are to be fetched.
+    pub fn offer(&mut self, slice: usize, attempt: AttemptId, finished: Finished) {
+        self.unfetched.insert((slice, attempt), finished);
+    }
+
+    /// Has the coordinator fetch the finished attempts that it has room for.
+    pub fn collect(&mut self, cx: &mut Context<'_>, query: QueryId, ledger: &Ledger) {
+        self.unfetched.retain(|(_, attempt), _| ledger.attempts().contains_key(attempt));
+        while let Some(&(slice, _)) = self.unfetched.keys().next()
+            && self.bytes_on_their_way() + self.early_bytes_before(slice) < WIDEST_WINDOW
+            && let Some(((_, attempt), mut finished)) = self.unfetched.pop_first()
+        {
+            let (exchange, rows) = (finished.outputs[0].exchange, finished.outputs[0].size.rows);
+            let holder = cx.address_of(ledger.attempts()[&attempt].worker);
+            let inline = finished.inline_result.take();
+            cx.actions.push(Action::Collect { query, attempt, exchange, holder, rows, inline });
+            self.collecting.insert(attempt, finished);
+        }
+    }
+
+    /// How many attempts have finished, and wait for the client to make room.
+    pub fn unfetched(&self) -> usize {
+        self.unfetched.len()
     }
 
     pub fn end_collecting(&mut self, attempt: AttemptId) -> Option<Finished> {
         self.collecting.remove(&attempt)
     }
 
-    pub fn is_collecting(&self, attempt: AttemptId) -> bool {
-        self.collecting.contains_key(&attempt)
+    /// Whether this attempt at `slice` has finished on its worker, and only has to be fetched.
+    pub fn has_finished(&self, slice: usize, attempt: AttemptId) -> bool {
+        self.collecting.contains_key(&attempt) || self.is_unfetched(slice, attempt)
+    }
+
+    pub fn is_unfetched(&self, slice: usize, attempt: AttemptId) -> bool {
+        self.unfetched.contains_key(&(slice, attempt))
     }
 
     /// Takes a committed slice of the result. Each page that is now due gets the next row numbers
@@ -189,21 +227,18 @@ impl Releases {
         !journal.is_recoverable() || self.unconsumed.is_empty()
     }
 
-    /// The client has this many rows, so workers may drop those pages, unless the same attempts
-    /// also wrote marks.
+    /// The client has this many rows, so workers may drop those pages. Any marks that the same
+    /// attempts wrote must stay.
     pub fn consume(&mut self, cx: &mut Context<'_>, query: QueryId, rows: Rows, ledger: &Ledger) {
-        let results = ledger.stages().values().filter(|entry| entry.is_result());
-        let marked =
-            results.flat_map(|entry| entry.stage.fragment.joins()).any(|join| join.marks.is_some());
         while let Some(had) = self.unconsumed.pop_front_if(|it| it.through <= rows) {
             self.consumed = had.through;
             self.consumed_bytes += had.page.size.bytes;
             let reading = cx.now.saturating_sub(self.first_delivery.unwrap_or(cx.now));
             let lead = self.consumed_bytes.0 as f64 * LEAD.div_duration_f64(reading.max(LEAD));
             self.window = Some(WIDEST_WINDOW.min(WINDOW + Bytes(lead as u64)));
-            if !marked {
-                cx.send(had.page.holder, Order::Cancel { query, attempt: had.page.attempt });
-            }
+            let Page { stage, attempt, holder, .. } = had.page;
+            let exchange = ledger.stage(stage).stage.fragment.sink.exchange;
+            cx.send(holder, Order::Discard { query, attempt, exchange });
         }
     }
 

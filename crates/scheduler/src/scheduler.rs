@@ -9,7 +9,7 @@ use std::time::Duration;
 use pivotwell_planner::Capacity;
 use pivotwell_protocol::profile::{DiscardReason, Profile, Progress};
 use pivotwell_protocol::{
-    Error, Hello, Order, Payer, QueryId, Report, SqlState, Term, Totals, UserLimits, WorkerId,
+    Error, Hello, Order, Payer, QueryId, Report, SqlState, Term, Totals, UserLimits, Wear, WorkerId,
 };
 
 use crate::admission::{Admission, Elsewhere, Limits, Wait};
@@ -41,6 +41,8 @@ pub struct Scheduler {
     restarts: Restarts,
     /// By name, the workers that must hand a replica of the catalog over before they leave.
     catalog_replicas: BTreeSet<String>,
+    /// The names of the workers that last went without a drain. They may be back.
+    vanished: BTreeSet<String>,
     now: Duration,
     /// When there last was an active worker, or nothing to wait for one.
     served_at: Duration,
@@ -226,7 +228,7 @@ impl Scheduler {
 
     fn report(&mut self, worker: WorkerId, report: Report, actions: &mut Vec<Action>) {
         if self.workers.hear(worker, self.now) {
-            self.running.values_mut().for_each(|execution| execution.welcome_back(worker));
+            self.with_each_query(actions, |execution, cx| execution.welcome_back(cx, worker));
         }
         match report {
             Report::Hello(hello) => self.add_worker(worker, hello, actions),
@@ -244,9 +246,9 @@ impl Scheduler {
                 let probes = self.workers.note_links(worker, &heartbeat.links).into_iter();
                 actions.extend(probes.map(|(worker, order)| Action::Send { worker, order }));
                 for (query, usage) in heartbeat.usage {
-                    if let Some(execution) = self.running.get_mut(&query) {
-                        execution.expenses().used(worker, usage);
-                    }
+                    self.with_query(query, actions, |execution, cx| {
+                        execution.used(cx, worker, usage)
+                    });
                 }
                 for (query, error) in heartbeat.evicted {
                     self.with_query(query, actions, |execution, _| execution.fail(error));
@@ -268,7 +270,7 @@ impl Scheduler {
                 {
                     let used = outcome.as_ref().map(|it| it.counts.busy).unwrap_or_default();
                     self.with_query(query, actions, |execution, cx| {
-                        execution.expenses().used(worker, *usage);
+                        execution.used(cx, worker, *usage);
                         execution.ended(cx, attempt, outcome);
                         execution.expenses().reported(attempt);
                     });
@@ -319,10 +321,19 @@ impl Scheduler {
     }
 
     fn remove_worker(&mut self, worker: WorkerId, actions: &mut Vec<Action>) {
-        if self.workers.remove(worker).is_some() {
+        if let Some(Worker { hello, draining, .. }) = self.workers.remove(worker) {
+            match draining {
+                true => self.vanished.remove(&hello.name),
+                false => self.vanished.insert(hello.name),
+            };
             actions.push(Action::Disconnect { worker });
             self.with_each_query(actions, |execution, cx| execution.do_without(cx, worker));
         }
+    }
+
+    /// The names of those that have gone without a drain, and are not back.
+    pub fn lost_workers(&self) -> BTreeSet<String> {
+        &self.vanished - &self.workers().map(|it| it.hello.name.clone()).collect()
     }
 
     pub fn keep_catalog_replicas(&mut self, workers: BTreeSet<String>) {
@@ -334,8 +345,10 @@ impl Scheduler {
         const FOR_A_HANDOVER: Duration = Duration::from_secs(5);
         let drained = self.workers.iter().filter(|&(id, it)| {
             let elapsed = self.now.saturating_sub(it.draining_since);
+            // One that is leaving for good has a deadline of its own.
+            let is_wanted_back = it.wear != Wear::None && elapsed > FOR_A_HANDOVER;
             it.draining
-                && (elapsed > FOR_A_HANDOVER || !self.catalog_replicas.contains(&it.hello.name))
+                && (is_wanted_back || !self.catalog_replicas.contains(&it.hello.name))
                 && restarts::may_leave(it, elapsed, || {
                     reliance(&self.running, &self.workers, id, self.now)
                 })
@@ -353,7 +366,7 @@ impl Scheduler {
     fn tick(&mut self, actions: &mut Vec<Action>) {
         let (silent, dead) = self.workers.overdue(self.now);
         for worker in silent {
-            self.with_each_query(actions, |execution, cx| execution.do_without(cx, worker));
+            self.with_each_query(actions, |execution, cx| execution.suspect(cx, worker));
         }
         dead.into_iter().for_each(|worker| self.remove_worker(worker, actions));
         self.restart_degraded(actions);
@@ -375,6 +388,7 @@ impl Scheduler {
             self.with_each_query(actions, |execution, _| execution.fail(error.clone()));
         }
         self.with_each_query(actions, |execution, cx| {
+            execution.tend_suspicions(cx);
             execution.tend_takeover(cx);
             execution.search_for_files(cx);
         });
@@ -395,12 +409,12 @@ impl Scheduler {
         }
         for &worker in before.difference(&cut_off) {
             if self.workers.get(worker).is_some_and(Worker::takes_work) {
-                self.running.values_mut().for_each(|execution| execution.welcome_back(worker));
+                self.with_each_query(actions, |execution, cx| execution.welcome_back(cx, worker));
             }
         }
         for &worker in cut_off.iter().filter(|_| cut_off.len() > 1) {
             if before.len() <= 1 || !before.contains(&worker) {
-                self.with_each_query(actions, |execution, cx| execution.do_without(cx, worker));
+                self.with_each_query(actions, |execution, cx| execution.suspect(cx, worker));
             }
         }
     }
@@ -450,6 +464,8 @@ impl Scheduler {
         let mut order: BinaryHeap<_> = self.wanting.iter().map(rank).collect();
         let mut users = self.wanting.iter().map(|&query| self.shares.user(query));
         let several_users = users.next().is_some_and(|first| users.any(|user| user != first));
+        let extras = self.wanting.iter().filter_map(|query| self.running.get(query));
+        let most_extra = extras.map(QueryExecution::most_beside_slots).max().unwrap_or(1);
         while offers > 0
             && let Some(Reverse(own)) = order.pop()
         {
@@ -459,7 +475,7 @@ impl Scheduler {
                 |extra| slots == 0 || considered().any(|it| it.has_room(extra, gives_way));
             // Where one query finds no room, none that is due later does, but for the places that are
             // kept for other users.
-            if !has_room(1) && !considered().any(|it| it.lets_in(own.1, &self.shares)) {
+            if !has_room(most_extra) && !considered().any(|it| it.lets_in(own.1, &self.shares)) {
                 let keeps_a_place = |worker: &Worker| {
                     worker.has_room_beside_stalled()
                         || several_users

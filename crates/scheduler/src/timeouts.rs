@@ -1,7 +1,7 @@
 //! How often workers report, and how long a silence lasts before their work is done elsewhere.
 //!
 //! A mistake costs only duplicate work, so a small cluster waits for less than a second. In a large
-//! one some worker is always late, and a mistake stops every reader of what it holds. There the wait
+//! one some worker is always late, and a mistake holds up every reader of what it holds. There the wait
 //! follows the silences that have lately ended by themselves, up to a bound that grows with the
 //! cluster.
 

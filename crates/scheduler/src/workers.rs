@@ -69,7 +69,7 @@ pub struct Worker {
     pub slowness: Slowness,
     /// The number of the last task that it was sent, among those of all workers.
     last_task: u64,
-    heard_at: Duration,
+    pub(crate) heard_at: Duration,
     /// As it was last told.
     pub pace: Pace,
 }
@@ -245,8 +245,12 @@ impl Workers {
         self.slots
     }
 
+    pub fn smallest_budget(&self) -> Option<Bytes> {
+        self.all.values().map(|worker| worker.hello.memory_budget).min()
+    }
+
     pub fn capacity(&self, queries: u32) -> Option<Capacity> {
-        let worker_memory = self.all.values().map(|worker| worker.hello.memory_budget).min()?;
+        let worker_memory = self.smallest_budget()?;
         Some(Capacity {
             workers: self.by_load.len().max(1) as u32,
             slots: self.slots.max(1),

@@ -9,6 +9,7 @@
 //! handle carries its text and values, and a ticket names a query and a row.
 
 mod actions;
+mod call;
 mod client;
 pub mod contract;
 mod cork;
@@ -16,12 +17,14 @@ mod flight_session;
 mod incoming;
 mod metadata;
 mod options;
+mod outgoing;
 mod pages;
 mod parameters;
 mod pass;
 mod prepared;
 mod results;
 mod service;
+mod transactions;
 mod visit;
 
 use std::sync::Arc;
@@ -39,19 +42,28 @@ use visit::Visit;
 
 /// What TLS calls HTTP/2.
 pub const ALPN: &[u8] = b"h2";
-const CALLS_AT_ONCE: u32 = 128;
+/// How many answers a connection may be reading.
+const READS_AT_ONCE: u32 = 128;
+/// How many calls it may have, with those. Any more are refused.
+const CALLS_AT_ONCE: u32 = 4 * READS_AT_ONCE;
 
 /// What all connections share.
 #[derive(Clone)]
 pub struct Server {
     engine: Arc<Engine>,
     results: Results,
+    shown_passes: pass::ShownPasses,
     shutdown: CancellationToken,
 }
 
 impl Server {
     pub fn new(engine: Arc<Engine>, shutdown: CancellationToken) -> Self {
-        Self { engine, results: Results::new(shutdown.clone()), shutdown }
+        Self {
+            engine,
+            results: Results::new(shutdown.clone()),
+            shown_passes: Arc::default(),
+            shutdown,
+        }
     }
 
     /// Serves clients until the shutdown, then ends their statements.
@@ -81,7 +93,9 @@ impl Server {
         let calls = service_fn(|request| visit.clone().answer(request));
         let connection = cork::corked(socket, |socket| {
             http2::Builder::new(TokioExecutor::new())
-                .max_concurrent_streams(CALLS_AT_ONCE)
+                // At such a limit a client's library holds calls back without a word. It also counts
+                // answers that it has received whole, and that its program has not read.
+                .max_concurrent_streams(None)
                 .serve_connection(TokioIo::new(socket), calls)
         });
         let unwelcome = async {

@@ -39,6 +39,7 @@ const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// The console's own addresses, each of which starts it.
 const PAGES: [&str; 5] = ["/", "/queries/{id}", "/editor", "/workers", "/tables"];
 const MAX_HEAD_BYTES: usize = 64 << 10;
+const MAX_KEY_BYTES: usize = 64;
 const MAX_LOGIN_BYTES: usize = 4 << 10;
 const MAX_SCRIPT_BYTES: usize = 2 << 20;
 /// For the last request of a user to arrive, and for its answer to be taken.
@@ -144,6 +145,7 @@ fn router(site: Site, console: ConsoleConfig) -> Router {
         .route("/api/queries", get(queries::list))
         .route("/api/queries/{id}", get(queries::detail))
         .route("/api/queries/{id}/cancel", post(queries::cancel))
+        .route("/api/sql/cancel", post(script::cancel).layer(DefaultBodyLimit::max(MAX_KEY_BYTES)))
         .route("/api/sql", post(script::run).layer(DefaultBodyLimit::max(MAX_SCRIPT_BYTES)));
     let pages = PAGES.map(|path| (path, "text/html; charset=utf-8", console.page));
     for &(path, media_type, content) in pages.iter().chain(console.files) {

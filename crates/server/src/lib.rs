@@ -48,6 +48,8 @@ pub struct Config {
     pub limits: Limits,
     /// What one statement may take to be planned, or to run without tables.
     pub statement_memory: Bytes,
+    /// What all open queries may take for the lists of their files.
+    pub file_list_memory: Bytes,
     /// Where clients connect, with the PostgreSQL protocol.
     pub sql: SocketAddr,
     /// Where clients connect, with Flight SQL.
@@ -103,6 +105,7 @@ async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result<()>
         catalog.clone(),
         id,
         config.limits,
+        config.file_list_memory,
         config.dir.join("spool"),
         tables.tails(),
         workers,

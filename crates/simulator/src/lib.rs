@@ -14,8 +14,10 @@ mod tests;
 pub mod timed;
 mod world;
 
+use std::time::Duration;
+
 pub use checker::Coverage;
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 
 type Random = rand_chacha::ChaCha8Rng;
 
@@ -70,7 +72,7 @@ pub fn simulate_draws(seed: u64) -> Result<Coverage, String> {
     let cases = vec![queries::Builder::case_of_draws(&mut random)];
     let strike = |_: &mut Random| faults::Strike {
         fault: faults::Fault::Crash { noticed: true },
-        duration: std::time::Duration::from_millis(100),
+        duration: Duration::from_millis(100),
     };
     let (workers, scenario) = (2 + seed as usize % 3, world::Scenario::random(&mut random));
     let scenario = world::Scenario { cases, workers, faults: 1, strike, ..scenario };
@@ -78,14 +80,44 @@ pub fn simulate_draws(seed: u64) -> Result<Coverage, String> {
     played.map_err(|broken| format!("with draws, seed {seed}: {broken}"))
 }
 
+/// Workers stall in turn without end, and tasks may be longer than the time between two stalls. Two
+/// seeds in three have no other fault, and must end within a few times their calm run's time.
+pub fn simulate_stalls(seed: u64) -> Result<Coverage, String> {
+    let mut random = Random::seed_from_u64(seed);
+    let mut calm = world::Scenario { faults: 0, ..world::Scenario::random(&mut random) };
+    calm.workers = calm.workers.clamp(2, 64);
+    calm.longest_task = [400, 3_000, 12_000][random.random_range(0..3)];
+    calm.deadline *= 100;
+    if random.random_bool(0.5) {
+        calm.cases = vec![queries::Builder::hazardous_case(&mut random)];
+    }
+    let stalls = world::Stalls::random(&mut random, calm.workers as u32);
+    let play = || {
+        let time = world::World::new(calm.clone(), random.clone()).time()?;
+        // No two runs make the same pivots, and each task on the longest path may meet a stall.
+        let task = Duration::from_millis(calm.longest_task) / 2;
+        let deadline =
+            (time + 20 * task).mul_f64(4.0 * (1.0 + stalls.length.div_duration_f64(task)));
+        let mut scenario = world::Scenario { stalls: Some(stalls), ..calm };
+        match seed % 6 {
+            0 => scenario.faults = 3,
+            1 => (scenario.faults, scenario.troubles) = (1, 2),
+            _ => scenario.deadline = deadline,
+        }
+        world::World::new(scenario, random).run()
+    };
+    play().map_err(|broken| format!("with {stalls:?}, seed {seed}: {broken}"))
+}
+
 /// All the ways to play a seed.
-pub const KINDS: [fn(u64) -> Result<Coverage, String>; 6] = [
+pub const KINDS: [fn(u64) -> Result<Coverage, String>; 7] = [
     simulate,
     simulate_takeovers,
     simulate_failovers,
     simulate_poison,
     simulate_hazards,
     simulate_draws,
+    simulate_stalls,
 ];
 
 fn play(seed: u64, troubles: u32) -> Result<Coverage, String> {

@@ -20,6 +20,7 @@ use crate::rows::{self, Condition, Row};
 /// A relation with more rows than this is aggregated before it is joined again.
 const MOST_ROWS: usize = 150;
 
+#[derive(Clone)]
 pub struct Case {
     pub query: Query,
     pub settings: Settings,
@@ -163,6 +164,7 @@ impl<'a> Builder<'a> {
             .map(|rows| (Rows(rows.len() as u64 * weight), Bytes(rows.len() as u64 * weight * 16)));
         self.case.query.tables.push(Table {
             name: table.to_string(),
+            sorted_by: None,
             catalog_rows: Rows(((data.len() as u64 * weight) as f64 * lie) as u64),
             files: vec![ListedFile {
                 file: Arc::default(),

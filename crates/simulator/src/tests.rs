@@ -10,10 +10,10 @@ use rayon::prelude::*;
 
 use crate::faults::{Fault, Strike};
 use crate::queries::{Builder, Case};
-use crate::world::{Scenario, World};
+use crate::world::{HANG, Scenario, World};
 use crate::{
     Coverage, KINDS, Random, simulate, simulate_draws, simulate_failovers, simulate_hazards,
-    simulate_poison, simulate_takeovers,
+    simulate_poison, simulate_stalls, simulate_takeovers,
 };
 
 #[test]
@@ -100,6 +100,35 @@ fn a_page_lost_with_its_worker_and_its_coordinator_is_replaced_or_else_an_error(
     assert!(
         reached.contains_key("queries that lost a page with both its coordinator and its worker")
     );
+}
+
+#[test]
+fn n14_queries_end_in_time_while_workers_stall_in_turn() {
+    let runs = (0..600).into_par_iter().map(simulate_stalls);
+    let reached = runs.try_reduce(Coverage::default, |a, b| Ok(a.merge(b))).unwrap().0;
+    for rare in
+        ["a worker read two copies of an output at once", "a read outwaited its own deadline"]
+    {
+        assert!(reached.contains_key(rare), "no seed reached: {rare}");
+    }
+}
+
+/// Each of two stalls had a volatile filter's rows drawn again, until a `LIMIT` had too few.
+#[test]
+fn n14_stalls_alone_end_no_query_that_cannot_be_repeated() {
+    simulate_stalls(72_005_014).unwrap();
+}
+
+/// The same, where the client got its first rows only after they had been given up.
+#[test]
+fn n14_rows_that_can_vary_are_not_drawn_again_at_every_stall() {
+    simulate_stalls(72_224_789).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "rows that cannot be computed again")]
+fn run9_a_query_that_crashes_workers_ends_no_other() {
+    simulate_poison(72_326_145).unwrap();
 }
 
 #[test]
@@ -330,6 +359,8 @@ fn pivots_at_the_threshold(
         checkpoints: true,
         strike: Strike::random,
         longest_task: spread,
+        stalls: None,
+        deadline: HANG,
     };
     World::new(scenario, random).play().unwrap().into_iter().next().unwrap_or_default()
 }

@@ -13,6 +13,7 @@ mod definitions;
 mod join;
 mod listings;
 mod order;
+mod repeatable;
 mod scan;
 mod sharing;
 mod snapshot;
@@ -37,7 +38,7 @@ use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
     Distinct, Expr, LogicalPlan, Projection, RecursiveQuery, Union, lit,
 };
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use pivotwell_dialect::barrier::{conceal_for, hidden_view, leaks_if_reordered, outline};
 use pivotwell_dialect::{defer_errors, is_round_number, to_error};
 use pivotwell_planner::query::{Filing, Query, Relation};
@@ -101,6 +102,8 @@ struct Lowering {
     sharing: sharing::Sharing,
     /// The recursive queries whose steps are being lowered, with their columns.
     recursions: Vec<(String, Vec<ColumnId>)>,
+    /// The results of aggregates in which only the order of the items can vary.
+    unordered_lists: Vec<ColumnId>,
 }
 
 /// A lowered plan.
@@ -143,6 +146,7 @@ impl Lowering {
             counted: Vec::new(),
             sharing: sharing::Sharing::of(plan)?,
             recursions: Vec::new(),
+            unordered_lists: Vec::new(),
         })
     }
 
@@ -215,9 +219,11 @@ impl Lowering {
 
     fn projection(&mut self, projection: &Projection) -> Result<Node> {
         let mut input = self.lower(&projection.input)?;
+        let items = projection.expr.iter().map(|it| input.resolve(it, projection.input.schema()));
+        let items: Vec<_> = items.try_collect()?;
+        self.note_sorted_lists(&items, &input.relation)?;
         let (mut columns, mut computed) = (Vec::new(), Vec::new());
-        for (expr, field) in projection.expr.iter().zip(projection.schema.fields()) {
-            let resolved = input.resolve(expr, projection.input.schema())?;
+        for (expr, resolved, field) in izip!(&projection.expr, items, projection.schema.fields()) {
             let resolved = match is_round_number(&resolved) {
                 // Without a recursion there are no rows, since a condition was never true.
                 true => number_rounds(&mut input.relation).map_or(lit(0_i64), program::column),

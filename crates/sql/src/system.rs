@@ -81,7 +81,8 @@ pub enum WorkerState {
     /// It has been asked to stop, and finishes what needs it.
     Draining,
     Silent,
-    /// Many of its peers reach it only through the coordinator, so it is given no tasks.
+    /// Many of its peers reach it only through the coordinator, so it is given no tasks. Or the
+    /// coordinator cannot call it, so its copies do not count.
     #[display("cut off")]
     CutOff,
     /// It has lately kept many readers waiting, so it is given no tasks for a while.

@@ -88,6 +88,8 @@ struct Shared {
     notes: Arc<health::Notes>,
     /// By the table's id.
     remembered: Arc<Mutex<HashMap<i64, Arc<Remembered>>>>,
+    /// See [`Tables::leave_out`]. Each transaction has its own.
+    left_out: Arc<Mutex<Weak<stored::LeftOut>>>,
 }
 
 impl Tables {
@@ -107,6 +109,7 @@ impl Tables {
             stored: Arc::default(),
             notes: Arc::default(),
             remembered: Arc::default(),
+            left_out: Arc::default(),
         })))
     }
 
@@ -114,7 +117,12 @@ impl Tables {
     pub fn begin(&self, scope: Scope) -> Self {
         let catalog = self.0.catalog.begin(scope);
         let growth = Arc::new(self.0.growth.within(catalog.clone()));
-        Self(Arc::new(Shared { catalog, growth, ..Shared::clone(&self.0) }))
+        Self(Arc::new(Shared {
+            catalog,
+            growth,
+            left_out: Arc::default(),
+            ..Shared::clone(&self.0)
+        }))
     }
 
     /// A table of the transaction's own may so lose columns that it has gained. The footers that gave
@@ -169,6 +177,7 @@ impl Tables {
         let catalog = &self.0.catalog;
         loop {
             let named = names.iter().filter_map(|name| catalog.table(name));
+            named.clone().try_for_each(|it| it.definition.check_readable())?;
             let (stored, external): (Vec<_>, Vec<_>) =
                 named.partition(|it| it.definition.is_stored());
             let mut pinned =
@@ -221,6 +230,7 @@ impl Tables {
     }
 
     pub(crate) async fn count_files(&self, table: Arc<Table>) -> Result<Option<FileCounts>> {
+        table.definition.check_readable()?;
         if table.definition.is_stored() {
             let tables = self.clone();
             return self.off_the_runtime(move |_| tables.count_stored(&table).map(Some)).await;

@@ -5,6 +5,7 @@
 //! another cluster.
 
 mod claims;
+mod silence;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -122,25 +123,33 @@ pub fn accept(listener: TcpListener, host: Host) -> BoxStream<'static, WorkerLin
 
 /// The worker's end. `reports` is pulled only as fast as the coordinator reads. The orders end,
 /// or fail, when the stream breaks. It fails with [`SqlState::DUPLICATE_OBJECT`] while another worker
-/// has its disk's id.
+/// has its disk's id. A coordinator that falls [silent](silence) is waited for unless the worker
+/// `is_needed_elsewhere`.
 pub async fn join(
     coordinator: &str,
     hello: Hello,
     allegiance: &Allegiance,
     reports: impl Stream<Item = Report> + Send + 'static,
+    is_needed_elsewhere: impl Fn() -> bool + Send + Sync + 'static,
 ) -> Result<(Host, BoxStream<'static, Result<Order>>)> {
     let version = MetadataValue::try_from(&hello.version).map_err(Error::internal)?;
     let mut request = Request::new(stream::iter([Report::Hello(hello)]).chain(reports));
     request.metadata_mut().insert(VERSION_HEADER, version);
     put_standing(request.metadata_mut(), allegiance);
 
-    let mut client = tonic::client::Grpc::new(socket::connect(coordinator)?)
-        .max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let channel = socket::connect_without_pings(coordinator)?;
+    let mut client =
+        tonic::client::Grpc::new(channel.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
     client.ready().await.map_err(|cause| broken(Status::from_error(cause.into())))?;
     let path = http::uri::PathAndQuery::from_static(PATH);
     let response = client.streaming(request, path, Postcard::new()).await.map_err(broken)?;
     let host = standing(response.metadata()).map_err(broken)?;
-    Ok((host, response.into_inner().map_err(broken).boxed()))
+    let silence = silence::watch(channel, coordinator.to_owned(), is_needed_elsewhere);
+    let mut orders = response.into_inner().map_err(broken).take_until(silence.boxed());
+    let next = move |cx: &mut Context<'_>| {
+        orders.poll_next_unpin(cx).map(|order| order.or_else(|| orders.take_result().map(Err)))
+    };
+    Ok((host, stream::poll_fn(next).boxed()))
 }
 
 fn broken(status: Status) -> Error {
@@ -185,7 +194,7 @@ impl Control {
         let Some(Report::Hello(hello)) = incoming.message().await? else {
             return Err(Status::failed_precondition("the stream must begin with a hello"));
         };
-        let claim = self.claims.claim(&hello).map_err(Status::already_exists)?;
+        let claim = self.claims.claim(&hello)?;
 
         let (orders, outgoing) = mpsc::unbounded_channel();
         let (listening, abandoned) = oneshot::channel::<()>();
@@ -320,13 +329,17 @@ mod tests {
         let beat = Report::Heartbeat(Heartbeat::default());
         let reports = stream::iter([beat.clone()]).chain(stream::pending());
         let mut orders =
-            join(&address, hello(version()), &Allegiance::default(), reports).await.unwrap().1;
+            join(&address, hello(version()), &Allegiance::default(), reports, || false)
+                .await
+                .unwrap()
+                .1;
 
         let mut link = links.recv().await.unwrap();
         assert_eq!(link.hello, hello(version()));
         assert_eq!(link.reports.next().await, Some(beat));
 
         let large = Order::Open {
+            smallest_budget: Default::default(),
             term: Term::first(QueryId(7)),
             program: vec![3; 20 << 20].into(),
             recoverable: false,
@@ -349,6 +362,7 @@ mod tests {
             hello(version()),
             &Allegiance::default(),
             UnboundedReceiverStream::new(reports),
+            || false,
         )
         .await;
         let mut link = links.recv().await.unwrap();
@@ -359,10 +373,11 @@ mod tests {
     #[tokio::test]
     async fn a_worker_of_another_version_is_told_both_versions() {
         let (address, mut links) = coordinator().await;
-        let refusal = join(&address, hello("0.0.0-old"), &Allegiance::default(), stream::pending())
-            .await
-            .err()
-            .unwrap();
+        let refusal =
+            join(&address, hello("0.0.0-old"), &Allegiance::default(), stream::pending(), || false)
+                .await
+                .err()
+                .unwrap();
         assert_eq!(refusal.state, SqlState::PROTOCOL_VIOLATION);
         assert!(refusal.message.contains(version()) && refusal.message.contains("0.0.0-old"));
         assert!(links.try_recv().is_err());

@@ -25,7 +25,7 @@ pub use client::Client;
 pub use files::FileService;
 pub use forward::Forwarder;
 pub(crate) use server::forwarding;
-pub use server::{serve, serve_worker};
+pub use server::{serve, serve_worker, stuck};
 pub use traffic::{QueryTraffic, Traffic};
 
 /// A ticket.

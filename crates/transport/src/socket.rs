@@ -48,8 +48,8 @@ const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(20);
 
 /// Pings only clear away connections to peers that are gone for good. Whoever waits for a peer
 /// has a much shorter deadline of its own.
-const PING_INTERVAL: Duration = Duration::from_secs(10);
-const PING_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const PING_INTERVAL: Duration = Duration::from_secs(10);
+pub(crate) const PING_TIMEOUT: Duration = Duration::from_secs(60);
 
 static MEMBERSHIP: OnceLock<Membership> = OnceLock::new();
 static PATIENCE: LazyLock<Mutex<Duration>> = LazyLock::new(|| Pace::default().patience.into());
@@ -191,19 +191,30 @@ pub(crate) fn callers(listener: TcpListener) -> impl Stream<Item = (TcpStream, S
 /// A channel to `address`, a `host:port`. It connects at its first request, and again after a
 /// break. Its work runs on the runtime that calls this.
 pub fn connect(address: &str) -> Result<Channel> {
+    let endpoint = endpoint(address)?.http2_keep_alive_interval(PING_INTERVAL);
+    Ok(open(endpoint.keep_alive_timeout(PING_TIMEOUT), address))
+}
+
+/// Like [`connect`], for a caller that decides by itself when a silent peer is gone.
+pub(crate) fn connect_without_pings(address: &str) -> Result<Channel> {
+    Ok(open(endpoint(address)?, address))
+}
+
+fn open(endpoint: Endpoint, address: &str) -> Channel {
+    let address = address.to_owned();
+    endpoint.connect_with_connector_lazy(tower::service_fn(move |_| dial(address.clone())))
+}
+
+fn endpoint(address: &str) -> Result<Endpoint> {
     let endpoint = Endpoint::from_shared(format!("http://{address}")).map_err(|cause| {
         Error::new(SqlState::CONNECTION_FAILURE, format!("{address} is no address: {cause}"))
             .with_hint("Write it as host:port.")
     })?;
-    let address = address.to_owned();
     Ok(endpoint
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES)
-        .http2_max_local_error_reset_streams(None)
-        .http2_keep_alive_interval(PING_INTERVAL)
-        .keep_alive_timeout(PING_TIMEOUT)
-        .connect_with_connector_lazy(tower::service_fn(move |_| dial(address.clone()))))
+        .http2_max_local_error_reset_streams(None))
 }
 
 /// Opens a bare connection and closes it. The other machine's kernel answers that, so it tests the

@@ -1,12 +1,14 @@
 //! One attempt, from its order to its outcome. Its work runs in a sandbox, on a compute thread.
 //!
 //! An attempt may start again without the coordinator's knowing: with smaller batches when its
-//! rows turn out wide, and once with the worker to itself when it runs out of memory.
+//! rows turn out wide, once with the worker to itself when it runs out of memory, and whenever
+//! another query has been evicted to make room for it.
 
 use std::collections::HashMap;
 use std::mem::ManuallyDrop;
 use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use datafusion::execution::memory_pool::MemoryPool;
 use futures::FutureExt;
@@ -21,6 +23,7 @@ use pivotwell_protocol::{
     StepPositions, Task, Wear,
 };
 use pivotwell_runtime::failure::raise;
+use pivotwell_runtime::holdings::Evictions;
 use pivotwell_runtime::meter::MemoryGauge;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -33,6 +36,9 @@ use crate::turns::Due;
 
 /// An attempt that has waited so often to be alone is placed again, perhaps on another worker.
 const MOST_VAIN_WAITS: u32 = 20;
+/// An evicted query goes when its coordinator closes it, and that coordinator may be away.
+const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(5);
+const TIME_BETWEEN_LOOKS_FOR_ROOM: Duration = Duration::from_millis(20);
 const MOST_FILES_NAMED: usize = 3;
 
 /// A query's decoded program, and how many rows fit a batch. It is many times the size of the
@@ -244,6 +250,7 @@ impl Attempt {
                 None => {}
             }
             let (mut batch_rows, intrusions) = (0, node.governor.intrusions());
+            let evictions = node.evictions().ended;
             let tried = AssertUnwindSafe(async {
                 let program;
                 (program, batch_rows) = self.query.program(node, stage).map_err(raise)?;
@@ -278,6 +285,10 @@ impl Attempt {
                                 {
                                     crowded = Some((it, 0));
                                 }
+                                failure @ Failure::Query(_) => {
+                                    node.store.bookkeeping().make_room_for(query);
+                                    self.await_room(node, evictions, failure).await?;
+                                }
                                 failure => return Err(failure),
                             }
                         }
@@ -285,10 +296,38 @@ impl Attempt {
                     let how = if wanted == Company::Alone { "alone" } else { "narrower" };
                     tracing::info!(%query, %attempt, cause, "starts again {how}");
                 }
+                (_, Failure::Worker(error)) if error.state == SqlState::DISK_FULL => {
+                    self.await_room(node, evictions, Failure::Worker(error)).await?;
+                }
                 (_, failure) => return Err(failure),
             }
             node.store.discard_attempt(query, attempt);
             self.progress.restart();
+        }
+    }
+
+    /// Waits for the queries that are being evicted. Returns `failure`, unless more have gone than
+    /// `gone_before` its last try.
+    async fn await_room(
+        &self,
+        node: &Node,
+        gone_before: u64,
+        failure: Failure,
+    ) -> Result<(), Failure> {
+        let Task { query, attempt, .. } = self.task;
+        node.store.discard_attempt(query, attempt);
+        self.query.seats.lock().remove(&attempt);
+        let is_over = || matches!(node.evictions(), Evictions { begun, ended } if begun == ended);
+        let waiting = tokio::time::timeout(LONGEST_WAIT_FOR_ROOM, async {
+            while !is_over() {
+                tokio::time::sleep(TIME_BETWEEN_LOOKS_FOR_ROOM).await;
+            }
+        });
+        match (self.cancelled.run_until_cancelled(waiting).await, failure) {
+            (None, _) => Err(Failure::Cancelled),
+            _ if node.evictions().ended > gone_before => Ok(()),
+            (Some(Err(_)), Failure::Query(error)) => Err(Failure::Worker(error)),
+            (_, failure) => Err(failure),
         }
     }
 

@@ -24,6 +24,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(5);
 const LONGEST_RETRY: Duration = Duration::from_millis(250);
 /// A worker that is refused its disk's id for this long has not merely met its own earlier stream.
 const FOR_ITS_DISK: Duration = Duration::from_secs(4);
+/// The machine of a coordinator that has stopped refuses a call sooner. One that is cut off may still run.
+const FOR_AN_ANSWER: Duration = Duration::from_secs(1);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 const CLUSTER_FILE: &str = "cluster";
 
@@ -121,9 +123,15 @@ async fn call(
     let (mut delay, mut last_refusal, mut disk_taken_since) = (FIRST_RETRY, None, None);
     while given || node.coordinators.not_joined().iter().any(|listed| listed == address) {
         let (reports, unsent) = mpsc::channel(MAX_UNSENT_REPORTS);
-        let Some(joined) = draining.run_until_cancelled(join(node, address, unsent)).await else {
+        let called_at = Instant::now();
+        let Some(joined) =
+            draining.run_until_cancelled(join(node, address, unsent, draining)).await
+        else {
             break;
         };
+        if called_at.elapsed() > FOR_AN_ANSWER && joined.is_err() {
+            node.stored.note_absence();
+        }
         let is_taken = joined.as_ref().is_err_and(|it| it.state == SqlState::DUPLICATE_OBJECT);
         disk_taken_since = is_taken.then(|| disk_taken_since.unwrap_or_else(Instant::now));
         if disk_taken_since.is_some_and(|since: Instant| since.elapsed() > FOR_ITS_DISK) {
@@ -168,13 +176,18 @@ async fn call(
 }
 
 async fn join(
-    node: &Node,
+    node: &Arc<Node>,
     address: &str,
     reports: mpsc::Receiver<Report>,
+    draining: &CancellationToken,
 ) -> Result<(Host, BoxStream<'static, Result<Order>>)> {
     let (allegiance, reports) =
         (node.coordinators.state.lock().allegiance(), ReceiverStream::new(reports));
-    let joining = control::join(address, node.hello.clone(), &allegiance, reports);
+    let (own, draining) = (node.clone(), draining.clone());
+    let is_needed_elsewhere =
+        move || draining.is_cancelled() || own.coordinators.state.lock().joined.len() > 1;
+    let joining =
+        control::join(address, node.hello.clone(), &allegiance, reports, is_needed_elsewhere);
     let silent = |_| Err(Error::new(SqlState::CONNECTION_FAILURE, "it does not answer"));
     let (host, orders) =
         tokio::time::timeout(JOIN_TIMEOUT, joining).await.unwrap_or_else(silent)?;

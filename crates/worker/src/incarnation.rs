@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use futures::{FutureExt, Stream, StreamExt};
 use pivotwell_containment::Sandbox;
+use pivotwell_exchange::BookkeepingEntry;
 use pivotwell_executor::compile::Progress;
 use pivotwell_executor::program::Program;
 use pivotwell_protocol::{
@@ -39,6 +40,8 @@ use crate::wear::Pin;
 pub const MAX_UNSENT_REPORTS: usize = 1 << 16;
 /// Heartbeats are left out while this many reports wait, since they would be stale on arrival.
 const HEARTBEAT_BACKLOG: usize = 64;
+/// A worker that has slept through so many heartbeats may have been missed.
+const BEATS_OF_A_PAUSE: u32 = 15;
 /// How often heartbeats say what running attempts have used. It is the most that a profile lacks of
 /// an attempt that is lost with its worker, or still runs when its query ends.
 const TIME_BETWEEN_USAGES: Duration = Duration::from_millis(200);
@@ -56,6 +59,7 @@ pub async fn live(
     let mut incarnation = Incarnation::new(node.clone(), reports);
     let reason = incarnation.obey(orders, draining).await;
     node.metrics.coordinators.dec();
+    node.stored.note_lost_coordinator();
     incarnation.end().await;
     reason
 }
@@ -81,6 +85,7 @@ struct Query {
     hides_rows: bool,
     open: Arc<OpenQuery>,
     manifests: Arc<HashMap<ExchangeId, Arc<Manifest>>>,
+    manifest_entries: HashMap<ExchangeId, BookkeepingEntry>,
     closed: CancellationToken,
     traffic: Arc<QueryTraffic>,
 }
@@ -128,6 +133,7 @@ impl Incarnation {
         draining: &CancellationToken,
     ) -> Error {
         let mut drain = std::pin::pin!(draining.cancelled().fuse());
+        let mut awake_at = Instant::now();
         loop {
             let handled = tokio::select! {
                 order = orders.next() => match order {
@@ -139,6 +145,10 @@ impl Incarnation {
                 _ = self.heartbeats.tick() => self.beat(),
                 () = &mut drain => self.send(Report::Draining),
             };
+            let slept = std::mem::replace(&mut awake_at, Instant::now()).elapsed();
+            if slept > self.heartbeats.period() * BEATS_OF_A_PAUSE {
+                self.node.stored.note_absence();
+            }
             if let Err(reason) = handled {
                 return reason;
             }
@@ -148,13 +158,18 @@ impl Incarnation {
     fn take(&mut self, order: Order) -> Result<()> {
         self.notice_displacement()?;
         match order {
-            Order::Open { term, program, recoverable, payer, owners } => {
+            Order::Open { term, program, recoverable, payer, owners, smallest_budget } => {
+                let smallest = memory::Budget::new(smallest_budget.max(memory::SMALLEST_BUDGET), 1);
+                pivotwell_dialect::size::set_portable_row_limit(smallest.row());
                 let user = payer.user.clone();
+                self.node.store.bookkeeping().enroll(term.query, payer.clone());
                 self.node.disk.enroll(term.query, payer);
                 return self.open(term, owners, program, user, recoverable);
             }
-            Order::Seal { query, manifest } => {
-                if let Some(query) = self.queries.get_mut(&query) {
+            Order::Seal { query: id, manifest } => {
+                if let Some(query) = self.queries.get_mut(&id) {
+                    let entry = self.node.store.bookkeeping().charge_manifest(id, &manifest);
+                    query.manifest_entries.insert(manifest.exchange, entry);
                     Arc::make_mut(&mut query.manifests).insert(manifest.exchange, manifest);
                 }
             }
@@ -170,8 +185,14 @@ impl Incarnation {
             Order::Restart => self.node.wear.order_restart(),
             Order::Detours(workers) => self.node.peers.set_detours(workers),
             Order::Probe(peer) => self.node.peers.probe(vec![peer]),
+            Order::Await(holder) => self.node.peers.await_holder(holder),
             Order::Run(task) => return self.start(task),
             Order::Cancel { query, attempt } => self.cancel(query, attempt),
+            Order::Discard { query, attempt, exchange } => {
+                if self.queries.contains_key(&query) {
+                    self.node.tidy(move |store| store.discard_output(query, attempt, exchange));
+                }
+            }
             Order::Release { query, broadcast } => {
                 let released =
                     self.queries.get(&query).map(|it| it.open.broadcast_cache.release(broadcast));
@@ -199,7 +220,16 @@ impl Incarnation {
         let (open, manifests) =
             (Arc::new(OpenQuery::new(program, user, &self.node)), Arc::default());
         let traffic = self.node.peers.traffic.open(term.query);
-        let query = Query { term, recoverable, hides_rows, open, manifests, closed, traffic };
+        let query = Query {
+            term,
+            recoverable,
+            hides_rows,
+            open,
+            manifests,
+            manifest_entries: HashMap::new(),
+            closed,
+            traffic,
+        };
         let earlier = self.queries.insert(term.query, query);
         if let Some(earlier) = earlier {
             self.node.tidy(move |_| drop(earlier));
@@ -216,6 +246,7 @@ impl Incarnation {
         let Some(query) = self.queries.remove(&id) else { return };
         query.closed.cancel();
         self.node.disk.forget(id);
+        self.node.store.bookkeeping().forget(id);
         self.node.terms.leave(query.term, ended);
         self.node.tidy(move |store| {
             if ended || !query.recoverable {
@@ -318,7 +349,7 @@ impl Incarnation {
             pinned: self.node.wear.is_pinned(),
             running: running.collect(),
             links,
-            evicted: self.node.disk.evicted(),
+            evicted: [self.node.disk.evicted(), self.node.store.bookkeeping().evicted()].concat(),
             slow_sources: self.node.peers.slow_sources(),
             usage,
         }))

@@ -12,16 +12,17 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{DiskManager, SessionState, TaskContext};
 use parking_lot::Mutex;
 use pivotwell_containment::{Executor, Options};
-use pivotwell_exchange::{ExchangeReader, OutputStore};
+use pivotwell_exchange::{Bookkeeping, ExchangeReader, OutputStore};
 use pivotwell_executor::compile::Destinations;
 use pivotwell_filestore::FileStore;
 use pivotwell_formats::scan::{Files, Kept};
 use pivotwell_formats::storage::{Buckets, Export, Folders, Storage};
 use pivotwell_protocol::{
-    Error, Hello, Holder, QueryId, Result, SqlState, Target, Wear, most_peers,
+    Bytes, Error, Hello, Holder, QueryId, Result, SqlState, Target, Wear, most_peers,
 };
 use pivotwell_runtime::disk::{Disk, empty_folder};
 use pivotwell_runtime::failure::raise;
+use pivotwell_runtime::holdings::Evictions;
 use pivotwell_transport::{control, flight};
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -69,7 +70,9 @@ impl Node {
         pivotwell_dialect::size::set_limits(budget.batch(), budget.row());
         let (pool, disk) = (Arc::new(Pool::new(budget)), Disk::new(config.disk));
         let (outputs, spills) = (config.dir.join("outputs"), config.dir.join("spills"));
-        let store = OutputStore::on_disk(&outputs, pool.clone(), budget.outputs(), disk.clone())?;
+        let books = Bookkeeping::new(Bytes(budget.pool as u64));
+        let store =
+            OutputStore::on_disk(&outputs, pool.clone(), budget.outputs(), disk.clone(), books)?;
         empty_folder(&spills).map_err(|cause| {
             Error::new(SqlState::IO_ERROR, format!("cannot prepare {}: {cause}", spills.display()))
         })?;
@@ -134,6 +137,12 @@ impl Node {
             terms: Terms::default(),
             store,
         })
+    }
+
+    /// Those for memory and those for disk together.
+    pub fn evictions(&self) -> Evictions {
+        let (memory, disk) = (self.store.bookkeeping().evictions(), self.disk.evictions());
+        Evictions { begun: memory.begun + disk.begun, ended: memory.ended + disk.ended }
     }
 
     /// What an attempt of `query` runs in: its share of the memory and of the disk.

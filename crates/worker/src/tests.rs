@@ -73,6 +73,7 @@ impl Coordinator {
         let expr = (lit(1i64) / program::column(PROBE)).eq(lit(1i64));
         program.add_expr(&expr, &pivotwell_dialect::session_state().task_ctx()).unwrap();
         self.order(Order::Open {
+            smallest_budget: crate::memory::SMALLEST_BUDGET,
             term,
             program: program.encode(),
             recoverable,
@@ -320,4 +321,19 @@ async fn an_epoch_that_the_catalog_gives_out_twice_is_refused_and_so_are_its_suc
         coordinator.open_after(term, true, owners);
         assert_eq!(coordinator.news().await, answer);
     }
+}
+
+#[tokio::test]
+async fn sec9_a_query_whose_manifests_outgrow_the_worker_is_evicted() {
+    let mut coordinator = Coordinator::start().await;
+    let outputs = vec![OutputLocation { attempt: AttemptId(0), holder: 0, rows: Rows(0) }; 1 << 16];
+    for exchange in (0..110).map(ExchangeId) {
+        let manifest = Manifest { exchange, holders: vec![], outputs: outputs.clone(), only: None };
+        coordinator.order(Order::Seal { query: QUERY, manifest: Arc::new(manifest) });
+    }
+    // Orders are obeyed in turn, so every later heartbeat knows of all manifests.
+    coordinator.run(0, series(BUILD, Vec::new(), Layout::Discarded), 1);
+    assert_eq!(coordinator.ended().await.0, 0);
+    let Report::Heartbeat(heartbeat) = coordinator.report().await else { panic!("no heartbeat") };
+    assert!(matches!(&heartbeat.evicted[..], [(QUERY, it)] if it.state == SqlState::OUT_OF_MEMORY));
 }

@@ -73,8 +73,14 @@ def _retire_and_empty(blow: Blow) -> None:
                 connection.execute(f"ALTER WORKER '{name}' RETIRE")
             return found == [("retired",)]
 
+    def resume() -> bool:
+        with contextlib.suppress(psycopg.OperationalError), history.connect(doors) as connection:
+            connection.execute(f"ALTER WORKER '{name}' RESUME")
+            return True
+
     wait_until(is_retired, "its retirement", history.PATIENCE_SECONDS)
     blow.cluster.restart(blow.node, empty_disk=True)
+    wait_until(resume, "its return to work", history.PATIENCE_SECONDS)
 
 
 def _empty_before_a_commit(blow: Blow) -> None:

@@ -65,14 +65,14 @@ pub fn place(config: &Config) -> String {
 }
 
 /// Not if it looks like any way to name a server, be it `psql`'s `host=… password=…` or a URL with a slip.
-/// Every such way has a `=` or a `:`, so no file or folder with one is created. Those that exist may have them.
+/// Every such way has a `=`, a `:` or an `@`, so no file or folder with one is created. Those that exist may have them.
 pub fn is_path(location: &str) -> bool {
     const KEYWORDS: [&str; 8] =
         ["host", "hostaddr", "port", "dbname", "user", "password", "service", "sslmode"];
     let start = |mark| location.split_once(mark).map_or("", |(start, _)| start.trim());
     let missing = Path::new(location).ancestors().take_while(|it| it.symlink_metadata().is_err());
     let mut new_names = missing.filter_map(|it| it.file_name()?.to_str());
-    !new_names.any(|name| name.contains(['=', ':']))
+    !new_names.any(|name| name.contains(['=', ':', '@']))
         && !location.contains("://")
         && !["postgres", "postgresql"].contains(&start(':'))
         && !KEYWORDS.contains(&start('='))
@@ -109,7 +109,7 @@ pub(super) fn invalid() -> Error {
     Error::new(SqlState::INVALID_PARAMETER_VALUE, "the catalog's URL is not valid").with_hint(
         "Write postgres://user:password@host:port/database?option=value, with only options that \
          psql knows. Write any @, / or ? in the password as %40, %2F or %3F. If you meant a file, \
-         no new file or folder of its path may have = or : in its name.",
+         no new file or folder of its path may have =, : or @ in its name.",
     )
 }
 

@@ -56,7 +56,7 @@ fn a_commit_that_is_lost_is_not_implied_by_a_later_one_of_its_process() {
             .write(Durability::Now, |db| db.execute(sql, &values![kept.revision]))
             .unwrap();
         let (later, epochs) = (commit().unwrap(), catalog.epochs().unwrap());
-        assert_eq!([kept, lost, later].map(|it| epochs.know(it)), [true, false, true]);
+        assert_eq!([kept, lost, later].map(|it| epochs.account_for(it)), [true, false, true]);
     });
 }
 

@@ -24,13 +24,16 @@ use super::{
 };
 
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
+/// For what must be tried again on a new connection before a coordinator's lease runs out.
+const TIME_TO_ANSWER_IN_A_HURRY: Duration = Duration::from_secs(3);
 /// A connection that has answered within this time is not tried before it is used.
 const FRESH: Duration = Duration::from_millis(500);
 /// How many statements are sent ahead of their answers.
 const PIPELINED: usize = 1024;
 /// Every value of `synchronous_commit` but `off` waits for the disk, and so is left as it is.
 const SESSION_SETTINGS: &str = "SET idle_in_transaction_session_timeout = '2s';
-    SET statement_timeout = '9s'; SET client_min_messages = error; SET jit = off;
+    SET statement_timeout = '9s'; SET lock_timeout = 0;
+    SET client_min_messages = error; SET jit = off;
     SELECT set_config('synchronous_commit',
         coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'on'), false)";
 
@@ -116,7 +119,11 @@ impl Server {
             answered_at: Cell::new(Instant::now()),
         };
         session.script(SESSION_SETTINGS)?;
-        match session.script(&format!("SELECT {TIMELINE} WHERE NOT pg_is_in_recovery()")) {
+        // Until its promotion has ended, it may also lack commits that it is about to replay.
+        if !session.rows("SELECT 1 WHERE pg_is_in_recovery()", &[])?.is_empty() {
+            return Err(unavailable(&self.place, "it is a standby"));
+        }
+        match session.script(&format!("SELECT {TIMELINE}")) {
             Err(error) if error.state == SqlState::CANNOT_CONNECT_NOW => return Err(error),
             asked => session.shows_timeline = asked.is_ok(),
         }
@@ -238,9 +245,14 @@ impl Connection for Session {
                  SELECT pg_advisory_xact_lock(hashtext('pivotwell'), hashtext(current_schema()))"
             }
         };
-        match access != Access::Serial && fresh {
-            true => self.send_ahead(sql),
-            false => self.script(sql),
+        match access {
+            Access::Serial => self.script(sql),
+            _ if fresh => self.send_ahead(sql),
+            // It waits for no lock, so silence means that the connection has died while it was idle.
+            _ => {
+                self.hurry();
+                self.script(sql).map(|()| self.time_to_answer = TIME_TO_ANSWER)
+            }
         }
     }
 
@@ -300,11 +312,17 @@ impl Connection for Session {
         }
     }
 
+    fn hurry(&mut self) {
+        self.time_to_answer = TIME_TO_ANSWER_IN_A_HURRY;
+    }
+
     fn take_time(&mut self) -> Result<()> {
         self.time_to_answer = Duration::from_secs(3600);
-        self.script(
-            "SET LOCAL idle_in_transaction_session_timeout = 0; SET LOCAL statement_timeout = 0",
-        )
+        // A write holds up all others, so the server must still end it if this process falls silent.
+        if self.access != Access::Read {
+            self.script("SET LOCAL idle_in_transaction_session_timeout = '20s'")?;
+        }
+        self.script("SET LOCAL statement_timeout = 0")
     }
 }
 

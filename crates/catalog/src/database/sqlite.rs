@@ -15,6 +15,7 @@ use rusqlite::types::{Assign, ValueRef};
 use rusqlite::{ErrorCode, OpenFlags, params_from_iter};
 
 use super::log::{self, Log};
+use super::log_chain::{draw_tag, has_foreign_log, tag_of};
 use super::sqlite_writer::SqliteWriter;
 use super::{Access, Backend, Connection, Durability, Row, Runs, Value};
 
@@ -54,16 +55,19 @@ struct Desk {
 pub struct Handle {
     path: PathBuf,
     connection: rusqlite::Connection,
+    /// How many rows it had changed when its transaction began. `None` once a script has run in that.
+    changes_before: Option<u64>,
 }
 
 impl DatabaseFile {
     pub fn open(given: &Path) -> Result<Self> {
-        if log::has_commits_in_log(given) && !log::may_have_log(given) {
+        if has_foreign_log(given).map_err(|error| unusable(given, &error))? {
             let log = log::log_of(given);
             let cause = format!("{} is the log of another file", log.display());
             return Err(unusable(given, &cause).with_hint(
                 "That log has the catalog's latest commits. Keep the two files together: put the \
-                 catalog back, or move the log to where the catalog went.",
+                 catalog back, or move the log to where the catalog went. If that file is lost, move \
+                 the log away, start on a backup, and run ALTER SYSTEM RECOVER CATALOG.",
             ));
         }
         let path = &create(given).map_err(|error| unusable(given, &error))?;
@@ -76,7 +80,12 @@ impl DatabaseFile {
         }
         let anchor = connect(path).and_then(|anchor| {
             anchor.pragma_update(None, "journal_mode", "WAL")?;
-            anchor.pragma_query(None, "schema_version", |_| Ok(())).map(|()| anchor)
+            // All copies from before the first tag look alike, so no log that lasts may begin on one.
+            if tag_of(&anchor)? == 0 {
+                anchor.execute_batch("BEGIN IMMEDIATE")?;
+                draw_tag(&anchor).and_then(|()| anchor.execute_batch("COMMIT"))?;
+            }
+            Ok(anchor)
         });
         let anchor = anchor.map_err(|error| failed(path, &error))?;
         let log = Arc::new(Log::open(path).map_err(|error| unusable(path, &error))?);
@@ -251,7 +260,7 @@ impl Connection for Desk {
 impl Handle {
     pub fn open(path: &Path) -> Result<Self> {
         let connection = connect(path).map_err(|error| failed(path, &error))?;
-        Ok(Self { path: path.to_owned(), connection })
+        Ok(Self { path: path.to_owned(), connection, changes_before: None })
     }
 
     fn prepared<T>(
@@ -273,10 +282,12 @@ impl Connection for Handle {
             Access::Glance | Access::Read => "BEGIN",
             Access::Serial | Access::Rows => "BEGIN IMMEDIATE",
         };
+        self.changes_before = Some(self.connection.total_changes());
         self.execute(sql, &[&[]]).map(drop)
     }
 
     fn script(&mut self, sql: &str) -> Result<()> {
+        self.changes_before = None;
         self.connection.execute_batch(sql).map_err(|error| failed(&self.path, &error))
     }
 
@@ -298,6 +309,9 @@ impl Connection for Handle {
     }
 
     fn commit(&mut self) -> Result<()> {
+        if self.changes_before != Some(self.connection.total_changes()) {
+            draw_tag(&self.connection).map_err(|error| failed(&self.path, &error))?;
+        }
         self.execute("COMMIT", &[&[]]).map(drop)
     }
 }

@@ -23,23 +23,26 @@ pub struct Retention {
 
 pub struct SavedProfile {
     pub query: QueryId,
+    /// That of its author's term. `None` if the author knows that it has lost the query.
+    pub epoch: Option<u32>,
     pub notable: bool,
     pub json: String,
 }
 
 impl Catalog {
-    /// Replaces earlier profiles of the same queries.
+    /// Replaces earlier profiles of the same queries, except of those that have a later owner.
     pub fn save_profiles(&self, profiles: &[SavedProfile]) -> Result<()> {
         let now = Utc::now();
         let row = |it: &SavedProfile| {
             let packed = zstd::bulk::compress(it.json.as_bytes(), 1).map_err(Error::internal)?;
-            Ok(values![it.query, it.notable, now, packed])
+            Ok(values![it.query, it.notable, now, packed, it.epoch])
         };
         let rows = profiles.iter().map(row).collect::<Result<Vec<_>>>()?;
         self.database().write_rows(Durability::Soon, |db| {
             let saving = "INSERT INTO pictures VALUES ($1, $2, $3, $4) ON CONFLICT (query_id)
                  DO UPDATE SET notable = excluded.notable, saved_at = excluded.saved_at,
-                     json = excluded.json";
+                     json = excluded.json
+                 WHERE EXISTS (SELECT 1 FROM queries WHERE queries.query_id = $1 AND epoch = $5)";
             db.execute_each(saving, &rows).map(drop)
         })
     }

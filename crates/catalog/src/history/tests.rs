@@ -52,6 +52,45 @@ fn a_query_that_another_fails_keeps_the_version_of_its_last_pivot() {
 }
 
 #[test]
+fn p27_only_a_read_that_its_owner_has_not_ended_is_opened_again() {
+    on_each_backend(|location| {
+        let [owner, other] = [(); 2].map(|()| Catalog::open(location).unwrap());
+        let [read, write] =
+            ["SELECT", "INSERT"].map(|it| owner.begin_query("", "ada", it).unwrap());
+        let stopped = || end(Totals::default(), Some(Error::new(SqlState::ADMIN_SHUTDOWN, "")));
+        owner.note_read(read);
+        for term in [read, write] {
+            owner.record_now(term, QueryChange::GoesOn).unwrap();
+            other.record_now(term, stopped()).unwrap();
+        }
+        let save = Save { journal: None, pivots: vec![(1, pivot(2))], totals: Totals::default() };
+        let saved = |term| owner.record_now(term, QueryChange::Save(save.clone()));
+        assert_eq!([read, write].map(saved), [Ok(()), Err(Error::taken_over())]);
+        assert_eq!(other.adaptations(0..u64::MAX, 1).unwrap().len(), 1);
+        assert_eq!(other.roll().unwrap().queries[0].term, read);
+        owner.record_now(read, stopped()).unwrap();
+        assert_eq!(saved(read), Err(Error::taken_over()));
+    });
+}
+
+#[test]
+fn rec28_a_rollback_that_the_database_refuses_is_recorded_later() {
+    on_each_backend(|location| {
+        let catalog = Catalog::open(location).unwrap();
+        let write = catalog.begin_query("", "ada", "INSERT").unwrap();
+        catalog.record_now(write, end(Totals::default(), None)).unwrap();
+        let run = |sql| catalog.database().write(Durability::Now, |db| db.script(sql)).unwrap();
+        run("ALTER TABLE queries RENAME TO away");
+        assert!(catalog.record_now(write, QueryChange::RolledBack).is_err());
+        run("ALTER TABLE away RENAME TO queries");
+        assert!((0..600).any(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            all(&catalog)[0].state == QueryState::Failed
+        }));
+    });
+}
+
+#[test]
 fn an_id_is_not_given_again_even_if_its_row_was_lost() {
     on_each_backend(|location| {
         let catalog = Catalog::open(location).unwrap();
@@ -151,7 +190,8 @@ fn pruning_takes_the_oldest_with_all_that_is_theirs_and_spares_the_running() {
             let save = Save { pivots: vec![(1, pivot(2))], ..Save::default() };
             catalog.record_now(Term::first(query), QueryChange::Save(save)).unwrap();
             catalog.record_now(Term::first(query), end(Totals::default(), None)).unwrap();
-            let profile = SavedProfile { query, notable: query <= ids[3], json: "{}".into() };
+            let profile =
+                SavedProfile { query, epoch: Some(0), notable: query <= ids[3], json: "{}".into() };
             catalog.save_profiles(&[profile]).unwrap();
         }
         let day = std::time::Duration::from_secs(86_400);
@@ -163,5 +203,60 @@ fn pruning_takes_the_oldest_with_all_that_is_theirs_and_spares_the_running() {
         retention.age = Default::default();
         assert_eq!(catalog.prune_history(&retention), Ok(3));
         assert_eq!(all(&catalog)[0].id, ids[0]);
+    });
+}
+
+#[test]
+fn rec10_an_end_that_overtakes_a_pivot_has_the_last_version_of_the_log() {
+    on_each_backend(|location| {
+        let catalog = Catalog::open(location).unwrap();
+        let term = catalog.begin_query("", "", "").unwrap();
+        let at = |version| Totals { plan_version: PlanVersion(version), ..Totals::default() };
+        let save = |version| {
+            let pivots = vec![(version, pivot(version))];
+            QueryChange::Save(Save { journal: None, pivots, totals: at(version) })
+        };
+        catalog.record_now(term, save(2)).unwrap();
+        catalog.record_now(term, end(at(3), Some(Error::cancelled()))).unwrap();
+        catalog.record_now(term, save(3)).unwrap_err();
+        assert_eq!(catalog.adaptations(0..u64::MAX, 1).unwrap().len(), 1);
+        assert_eq!(all(&catalog)[0].totals, at(2));
+    });
+}
+
+#[test]
+fn rec13_an_earlier_owner_does_not_replace_a_profile() {
+    on_each_backend(|location| {
+        let catalog = Catalog::open(location).unwrap();
+        let first = catalog.begin_query("", "", "").unwrap();
+        let origin = Save { journal: Some((0, "origin".into())), ..Save::default() };
+        catalog.record_now(first, QueryChange::Save(origin)).unwrap();
+        let (second, _) = catalog.take_over(first).unwrap().unwrap();
+        let (query, old, new) = (first.query, Some(first.epoch), Some(second.epoch));
+        for (epoch, json, kept) in
+            [(old, "a", "a"), (new, "b", "b"), (old, "c", "b"), (None, "d", "b")]
+        {
+            let profile = SavedProfile { query, epoch, notable: true, json: json.into() };
+            catalog.save_profiles(&[profile]).unwrap();
+            assert_eq!(catalog.profile(query).unwrap().unwrap(), kept);
+        }
+    });
+}
+
+#[test]
+fn con3_a_failed_query_keeps_the_highest_costs_of_its_owner() {
+    on_each_backend(|location| {
+        let catalog = Catalog::open(location).unwrap();
+        let term = catalog.begin_query("", "", "").unwrap();
+        let spend = |term, seconds| {
+            let costs = Costs { cpu: Duration::from_secs(seconds), ..Costs::default() };
+            let totals = Totals { costs, ..Totals::default() };
+            catalog.record_now(term, QueryChange::Spent(totals)).unwrap();
+            all(&catalog)[0].totals.costs.cpu.as_secs()
+        };
+        assert_eq!([5, 4, 6].map(|seconds| spend(term, seconds)), [5, 5, 6]);
+        assert_eq!(spend(Term { epoch: 7, ..term }, 9), 6);
+        catalog.record_now(term, end(Totals::default(), Some(Error::internal("gone")))).unwrap();
+        assert_eq!(spend(term, 9), 6);
     });
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use pivotwell_protocol::{DiskId, EpochId, Error, FileId, Result, SqlState, WrittenFile};
 
 use super::{Description, Layout, REVISION, encode};
-use crate::contents::{Edit, Written};
+use crate::contents::{Edit, Meaning, Written};
 use crate::database::repeated;
-use crate::{Catalog, Durability, Statistics, Table, TableDefinition, Transaction, values};
+use crate::{Catalog, Durability, Statistics, Table, TableDefinition, Transaction, Views, values};
 
 /// What a write does with its files.
 #[derive(Clone)]
@@ -44,18 +44,30 @@ impl Change {
     }
 }
 
+/// The catalog before a write was planned.
+#[derive(Default)]
+pub struct AsOf {
+    pub revision: u64,
+    pub views: Arc<Views>,
+}
+
 impl Catalog {
     /// Makes all of `files` part of the table, once the transaction commits. `grown` gives its
-    /// statistics with them. The write has `read` these tables, as of `revision` or later.
+    /// statistics with them. The write has `read` these tables and `views`, `as_of` then or later.
     pub fn write(
         &self,
         change: Change,
         mut files: Vec<Arc<WrittenFile>>,
         grown: impl Fn(&Statistics) -> Statistics + Send + Sync + 'static,
-        (read, revision): (Vec<Arc<Table>>, u64),
+        (read, views, as_of): (Vec<Arc<Table>>, Vec<String>, AsOf),
     ) -> Result<()> {
+        let revision = as_of.revision;
         let mut edits =
             Vec::from_iter(read.into_iter().map(|table| Edit::Read { table, revision }));
+        edits.extend(views.into_iter().map(|name| {
+            let meaning = as_of.views.get(&name).cloned().map_or(Meaning::Nothing, Meaning::View);
+            Edit::ReadView(name, meaning)
+        }));
         let table = match change {
             Change::Create { definition, layout, replace, keeps_copies } => {
                 let (name, copies) = (definition.name.clone(), layout.copies);

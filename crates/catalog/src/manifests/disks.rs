@@ -4,14 +4,18 @@
 //! here before any coordinator shows it as `active` or `retired`, or says that no file is short of
 //! copies. A commit fails if that has happened to one of its holders since it looked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use pivotwell_protocol::{DiskId, Error, Holder, Result, SqlState, WriteId, WrittenFile};
+use pivotwell_protocol::{DiskId, Error, Holder, Identity, Result, SqlState, WriteId, WrittenFile};
 
-use super::REVISION;
 use super::kept::release;
+use super::{Manifests, REVISION};
 use crate::{Catalog, Transaction, values};
+
+/// A new disk of a retired worker is retired too.
+const ADD_DISK: &str = "INSERT INTO disks
+    VALUES ($1, $2, $3, (SELECT coalesce(max(retiring), 0) FROM disks WHERE name = $2), $4)";
 
 /// Says that a write has seen all its copies, at some time after `revision`.
 #[derive(Clone, Copy, Debug, Default)]
@@ -27,7 +31,7 @@ pub fn disks_changed() -> Error {
 }
 
 /// For the transaction that commits `files`, before it adds them. It takes them over from the
-/// `writes`' own manifests.
+/// `writes`' own manifests. A write that is in no table keeps its manifest, since a query may read it.
 pub(crate) fn check<'a>(
     db: &Transaction,
     writes: &[Checked],
@@ -40,23 +44,35 @@ pub(crate) fn check<'a>(
     let changed = db.map(sql, &[], |row| Ok((DiskId(row.get::<i64>(0)? as u64), row.get(1)?)))?;
     let changed: BTreeMap<_, u64> = changed.into_iter().collect();
     let checked: BTreeMap<_, _> = writes.iter().map(|it| (it.write, it.revision)).collect();
+    let mut committed = BTreeSet::new();
     for stored in files.filter_map(|written| written.file.stored.as_ref()) {
+        committed.insert(stored.id.write);
         let since = checked.get(&stored.id.write);
         let is_steady = |disk| changed.get(disk).is_some_and(|at| Some(at) <= since);
         if !stored.holders.iter().all(|holder| is_steady(&holder.disk)) {
             return Err(disks_changed());
         }
     }
-    release(db, writes.iter().map(|it| it.write))
+    release(db, committed)
 }
 
 /// Lists these disks, as changed at `revision`.
-pub(super) fn note_present(db: &Transaction, disks: &[Arc<Holder>], revision: u64) -> Result<()> {
+pub(crate) fn note_present(db: &Transaction, disks: &[Arc<Holder>], revision: u64) -> Result<()> {
     db.execute_each(
-        "INSERT INTO disks VALUES ($1, $2, $3, 0, $4) ON CONFLICT (id) DO UPDATE SET changed = $4",
+        &format!("{ADD_DISK} ON CONFLICT (id) DO UPDATE SET changed = $4"),
         disks.iter().map(|it| values![it.disk.0 as i64, it.name, it.address, revision]),
     )
     .map(drop)
+}
+
+impl Manifests {
+    /// Also of a disk that has yet to be listed.
+    pub fn is_retiring(&self, holder: &Holder) -> bool {
+        match self.disks.get(&holder.disk) {
+            Some(known) => known.retiring,
+            None => self.disks.values().any(|it| it.retiring && it.holder.name == holder.name),
+        }
+    }
 }
 
 impl Catalog {
@@ -64,8 +80,7 @@ impl Catalog {
     pub fn note_disks(&self, seen: &[Arc<Holder>], gone: &[DiskId]) -> Result<()> {
         self.revise(|db, revision| {
             db.execute_each(
-                "INSERT INTO disks VALUES ($1, $2, $3, 0, $4)
-                 ON CONFLICT (id) DO UPDATE SET name = $2, address = $3",
+                &format!("{ADD_DISK} ON CONFLICT (id) DO UPDATE SET name = $2, address = $3"),
                 seen.iter().map(|it| values![it.disk.0 as i64, it.name, it.address, revision]),
             )?;
             let gone = gone.iter().map(|disk| values![disk.0 as i64]);
@@ -82,11 +97,19 @@ impl Catalog {
         })
     }
 
-    /// Of every disk that the worker has had. Says whether there is any.
-    pub fn set_retiring(&self, worker: &str, retiring: bool) -> Result<bool> {
+    /// Of every disk that the worker has had. If all are forgotten, a stand-in keeps the mark.
+    pub fn set_retiring(&self, worker: &str, retiring: bool, by: &Identity) -> Result<()> {
         self.commit_change(|db| {
+            self.0.users.within(db)?.current(by)?.require_admin("retire or resume a worker")?;
             let sql = "UPDATE disks SET retiring = $1, changed = $2 WHERE name = $3";
-            Ok(db.execute(sql, &values![retiring, db.advance(REVISION, 1)?, worker])? > 0)
+            let revision = db.advance(REVISION, 1)?;
+            let mark = || db.execute(sql, &values![retiring, revision, worker]);
+            if mark()? == 0 && retiring {
+                let (disk, name) = (DiskId(rand::random()), worker.to_owned());
+                note_present(db, &[Holder { disk, name, ..Holder::default() }.into()], revision)?;
+                mark()?;
+            }
+            Ok(())
         })
     }
 }

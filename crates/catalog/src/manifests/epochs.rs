@@ -1,16 +1,14 @@
 //! What each coordinator is reading and writing, as far as deleting files is concerned.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
-use pivotwell_protocol::{CommitId, EpochId, Error, Holder, Result};
-use pivotwell_replication::{Activity, Epoch, Epochs, LEAP, Replica};
+use pivotwell_protocol::{CommitId, EpochId, Error, Result};
+use pivotwell_replication::{Activity, Epoch, Epochs};
 
-use super::disks::note_present;
 use super::{REVISION, decode, encode};
 use crate::database::{SYNCS, repeated, unproven};
-use crate::history::forget_running_queries;
 use crate::replica_records::begin_lineage;
-use crate::{Catalog, Durability, Transaction, replica_set, values};
+use crate::{Catalog, Durability, Transaction, late_commits, values};
 
 /// When a coordinator last reported, and last renewed its lease.
 const SIGN_OF_LIFE: &str = "heard_at
@@ -54,7 +52,10 @@ impl Catalog {
         })
     }
 
-    fn write_with_commit_id<T>(&self, change: impl Fn(&Transaction) -> Result<T>) -> Result<T> {
+    pub(crate) fn write_with_commit_id<T>(
+        &self,
+        change: impl Fn(&Transaction) -> Result<T>,
+    ) -> Result<T> {
         let has_committed = |db: &Transaction, (_, commit): &(T, Option<CommitId>)| {
             let commit = commit.ok_or_else(|| Error::internal("it has left no commit id"))?;
             let sql = "SELECT committed FROM epochs WHERE id = $1";
@@ -72,7 +73,7 @@ impl Catalog {
     fn add_commit_id(&self, db: &Transaction) -> Result<Option<CommitId>> {
         let Some(tried) = self.0.commit_ids.lock().tried else {
             // Without an id, a replica could not tell a catalog that lacks this change.
-            return begin_lineage(db).map(|()| None);
+            return late_commits::request(db).and_then(|_| begin_lineage(db)).map(|()| None);
         };
         let mut id = CommitId { revision: db.advance(REVISION, 1)?, epoch: tried.epoch };
         let sql =
@@ -89,11 +90,6 @@ impl Catalog {
     /// Of this process's last change to a table, a view or a user.
     pub fn last_commit(&self) -> Option<CommitId> {
         self.0.commit_ids.lock().last
-    }
-
-    /// Whether it has this commit, or has been accepted without it.
-    pub fn accounts_for(&self, commit: CommitId) -> Result<bool> {
-        self.database().read(|db| Ok(read_epochs(db)?.know(commit)))
     }
 
     /// Says whether the epoch is still open.
@@ -113,12 +109,23 @@ impl Catalog {
         })
     }
 
-    /// Closes the epochs of which these are still the `last` signs.
+    /// Closes the epochs of which these are still the `last` signs. That has no commit id, so it
+    /// justifies no deletion before [`Self::commit_closures`].
     pub fn close_silent_epochs(&self, last: &[SignOfLife]) -> Result<()> {
         let sql = format!("UPDATE epochs SET closed = 1 WHERE id = $1 AND {SIGN_OF_LIFE} = $2");
         self.database().write_rows(Durability::Soon, |db| {
-            db.execute_each(&sql, last.iter().map(|it| values![it.epoch.0 as i64, it.sign]))
-                .map(drop)
+            db.execute_each(&sql, last.iter().map(|it| values![it.epoch.0 as i64, it.sign]))?;
+            self.roll_back_writes_of(db, last.iter().map(|it| it.epoch))
+        })
+    }
+
+    /// Makes a commit at which these epochs are closed. Once a quorum has it, no catalog in which they are
+    /// open can confirm a write of theirs, be it a standby that lags or a second primary.
+    pub fn commit_closures(&self, closed: &BTreeSet<EpochId>) -> Result<()> {
+        self.commit_change(|db| {
+            let epochs = read_epochs(db)?;
+            let is_closed = |id| epochs.0.get(id).is_some_and(|it| it.closed);
+            closed.iter().all(is_closed).then_some(()).ok_or_else(unproven)
         })
     }
 
@@ -130,42 +137,15 @@ impl Catalog {
     pub fn make_durable(&self) -> Result<()> {
         repeated(|| self.database().write(Durability::Now, |db| db.advance(SYNCS, 1).map(drop)))
     }
-
-    /// Declares that this catalog is the cluster's, though disks remember the later commits `ahead`.
-    /// If the disks that were `heard` are no commit quorum, they become the catalog's replicas.
-    pub fn accept_as_latest(
-        &self,
-        own: EpochId,
-        ahead: &[CommitId],
-        heard: &[Arc<Holder>],
-    ) -> Result<()> {
-        let no_activity = encode(&Activity::default())?;
-        let present = Vec::from_iter(heard.iter().map(|it| Replica::from(&**it)));
-        self.write_with_commit_id(|db| {
-            db.execute_each(
-                "INSERT INTO epochs VALUES ($1, 0, 0, 1, 1, $2) ON CONFLICT (id) DO NOTHING",
-                ahead.iter().map(|commit| values![commit.epoch.0 as i64, no_activity]),
-            )?;
-            let sql = "UPDATE epochs SET closed = 1, doubted = 1 WHERE id <> $1";
-            db.execute(sql, &values![own.0 as i64])?;
-            let latest = ahead.iter().map(|commit| commit.revision).max().unwrap_or(0);
-            let leapt =
-                db.advance(REVISION, latest.saturating_sub(db.counter(REVISION)?) + LEAP)?;
-            note_present(db, heard, leapt)?;
-            forget_running_queries(db)?;
-            replica_set::load(db)?
-                .forced(&present)
-                .map_or(Ok(()), |it| replica_set::save(db, &it))?;
-            begin_lineage(db)
-        })
-    }
 }
 
 pub(crate) fn read_epochs(db: &Transaction) -> Result<Epochs> {
-    let sql = "SELECT id, committed, closed, doubted, activity FROM epochs";
+    let sql = "SELECT id, committed, closed, doubted, activity, coalesce(revision, 0)
+               FROM epochs LEFT JOIN given_up_commits ON epoch = id";
     let epochs = db.map(sql, &[], |row| {
         let (committed, closed, doubted) = (row.get(1)?, row.get(2)?, row.get(3)?);
-        let epoch = Epoch { committed, closed, doubted, activity: decode(row, 4)? };
+        let (activity, given_up) = (decode(row, 4)?, row.get(5)?);
+        let epoch = Epoch { committed, given_up, closed, doubted, activity };
         Ok((EpochId(row.get::<i64>(0)? as u64), epoch))
     })?;
     Ok(Epochs(epochs.into_iter().collect()))

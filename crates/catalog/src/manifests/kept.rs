@@ -4,11 +4,13 @@
 //! They stay in a manifest until nothing needs them, so they are repaired, moved and counted like
 //! any other. A write's are in a manifest of its own, which has a negative id and was born dropped.
 
-use pivotwell_protocol::{Result, TableTarget, WriteId, WrittenFile};
+use std::collections::BTreeSet;
+
+use pivotwell_protocol::{Error, Result, SqlState, TableTarget, WriteId, WrittenFile};
 
 use super::changes::add;
 use super::{Entry, Layout, Manifest, Manifests, REVISION, encode};
-use crate::{Catalog, Transaction, values};
+use crate::{Catalog, Transaction, late_commits, values};
 
 /// The files of so many of the latest backups are kept.
 const BACKUPS_KEPT: u64 = 2;
@@ -19,12 +21,29 @@ impl Manifests {
         self.tables.get(&manifest_id(write)).into_iter().flat_map(|it| it.entries())
     }
 
+    /// How many workers have a disk that is meant to hold copies, whether or not they answer.
+    pub fn staying_workers(&self) -> usize {
+        let staying = self.disks.values().filter(|it| !it.retiring && !it.is_given_up);
+        BTreeSet::from_iter(staying.map(|it| &it.holder.name)).len()
+    }
+
     /// Whether `entry` of `manifest` was out of its table by `revision`, and is in no kept backup.
     pub fn is_spent(&self, manifest: &Manifest, entry: &Entry, revision: u64) -> bool {
         entry.replaced.or(manifest.dropped).is_some_and(|left| {
             left <= revision
                 && !self.backups.iter().any(|it| *it.start() < left && entry.added <= *it.end())
         })
+    }
+}
+
+impl Manifest {
+    /// How many copies `entry` should have. A file that is only kept does with one on each of the
+    /// `staying_workers`, since no statement can lower its count.
+    pub fn copies_of(&self, entry: &Entry, staying_workers: usize) -> usize {
+        match entry.replaced.or(self.dropped) {
+            Some(_) => self.layout.copies.min(staying_workers.max(1)),
+            None => self.layout.copies,
+        }
     }
 }
 
@@ -92,18 +111,45 @@ pub(super) fn release(db: &Transaction, writes: impl IntoIterator<Item = WriteId
 
 /// From now on, keeps every file that a backup could name. Returns what to end it with.
 pub(crate) fn begin_backup(db: &Transaction) -> Result<u64> {
-    let began = db.advance(REVISION, 1)?;
+    let began = late_commits::request(db)?;
     db.execute("INSERT INTO backups VALUES ($1, NULL)", &values![began]).map(|_| began)
 }
 
-/// `revision` is the one that the backup has, unless it failed.
-pub(crate) fn end_backup(db: &Transaction, began: u64, revision: Option<u64>) -> Result<()> {
+/// Fails unless the files that the backup names, which are those of `revision`, are still kept for it.
+pub(crate) fn check_kept(db: &Transaction, began: u64, revision: u64) -> Result<()> {
+    let sql = "SELECT earliest FROM backups WHERE earliest = $1 AND coalesce(latest, $2) >= $2";
+    db.value::<u64>(sql, &values![began, revision])?.map(drop).ok_or_else(|| {
+        let message = "the backup is of no use, since its files are no longer kept";
+        Error::new(SqlState::SERIALIZATION_FAILURE, message)
+            .with_detail("Two later backups or a recovery have overtaken it.")
+            .with_hint("Make it again.")
+    })
+}
+
+/// The revision of the latest that has ended, or 0.
+pub(crate) fn last_backup(db: &Transaction) -> Result<u64> {
+    let sql = "SELECT earliest FROM backups WHERE latest = earliest ORDER BY earliest DESC LIMIT 1";
+    Ok(db.value(sql, &[])?.unwrap_or(0))
+}
+
+/// `revision` is the one that the backup has, unless it failed. Says whether an older backup has
+/// thereby lapsed, whose files may be in no table any more.
+pub(crate) fn end_backup(db: &Transaction, began: u64, revision: Option<u64>) -> Result<bool> {
     db.advance(REVISION, 1)?;
     db.execute("DELETE FROM backups WHERE earliest = $1 AND latest IS NULL", &values![began])?;
     db.execute_each("INSERT INTO backups VALUES ($1, $1)", revision.map(|it| values![it]))?;
     let sql = "DELETE FROM backups WHERE $1 <= (
                    SELECT count(*) FROM backups later
-                   WHERE later.latest IS NOT NULL AND later.earliest > backups.earliest
+                   WHERE later.latest = later.earliest AND later.earliest > backups.earliest
                )";
-    db.execute(sql, &values![BACKUPS_KEPT]).map(drop)
+    let kept = "SELECT id FROM stored_tables WHERE id >= 0 AND dropped IS NOT NULL
+                UNION ALL SELECT table_id FROM stored_files WHERE replaced IS NOT NULL LIMIT 1";
+    Ok(db.execute(sql, &values![BACKUPS_KEPT])? > 0 && db.value::<i64>(kept, &[])?.is_some())
+}
+
+/// For a recovery. The replicas may know that a backup has begun, and not whether it has ended. It names
+/// no file that comes later, and does not count as one of the last two.
+pub(crate) fn close_open_backups(db: &Transaction) -> Result<()> {
+    let sql = "UPDATE backups SET latest = $1 WHERE latest IS NULL";
+    db.execute(sql, &values![db.counter(REVISION)?]).map(drop)
 }

@@ -1,7 +1,9 @@
 use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field, Schema};
-use pivotwell_protocol::{EpochId, File, SqlState, Stored, TableTarget, WriteId, WrittenFile};
+use pivotwell_protocol::{
+    EpochId, File, Identity, SqlState, Stored, TableTarget, WriteId, WrittenFile,
+};
 
 use super::*;
 use crate::testing::on_each_backend;
@@ -44,7 +46,7 @@ fn commit_as(catalog: &Catalog, checked: Checked, change: Change, parts: &[u64])
     let shared = files.iter().cloned().map(Arc::new).collect();
     catalog.write(change, shared, Clone::clone, Default::default())?;
     let files = catalog.written().into_keys().map(|table| (table, files.clone())).collect();
-    catalog.commit(&Commit { writes: vec![checked], term, files })
+    catalog.commit(&Commit { author: None, writes: vec![checked], term, files })
 }
 
 /// A catalog with the table `t`, of the files 1 and 2.
@@ -130,9 +132,26 @@ fn a_backup_keeps_its_files_through_a_merge_and_restores_into_either_database() 
         let restored = Catalog::open(location).unwrap();
         assert_eq!((parts(&restored)[0].clone(), restored.tables()), (vec![1, 2], vec![table]));
         let latest = catalog.epochs().unwrap().last_commit().unwrap();
-        assert!(!restored.epochs().unwrap().know(latest));
+        assert!(!restored.epochs().unwrap().account_for(latest));
         assert!(restore(&backup, location).is_err());
         back_up(location, &backup).unwrap();
+    });
+}
+
+#[test]
+fn ops5_a_restored_copy_knows_no_living_coordinator_of_the_original() {
+    on_each_backend(|location| {
+        let folder = tempfile::tempdir().unwrap();
+        let (first, backup) = (folder.path().join("first.db"), folder.path().join("backup"));
+        let original = Catalog::open(&first).unwrap();
+        original.join(crate::Member::default()).unwrap();
+        back_up(first.to_str().unwrap(), &backup).unwrap();
+
+        restore(&backup, location).unwrap();
+        let copy = Catalog::open(location).unwrap();
+        let own = copy.join(crate::Member { name: "trial".into(), ..Default::default() }).unwrap();
+        let alive = copy.roll().unwrap().coordinators.into_iter().filter(|it| !it.gone);
+        assert_eq!(Vec::from_iter(alive.map(|it| it.id)), [own]);
     });
 }
 
@@ -144,7 +163,7 @@ fn no_commit_lists_a_disk_that_has_changed_since_the_write_looked() {
         let changes: [&dyn Fn() -> Result<()>; 4] = [
             &|| catalog.note_changes_of(&[Arc::default()]),
             &|| catalog.note_changes_of(std::slice::from_ref(&successor)),
-            &|| catalog.set_retiring("", true).map(drop),
+            &|| catalog.set_retiring("", true, &Identity::trusted("ada")).map(drop),
             &|| catalog.note_disks(&[], &[DiskId::default()]),
         ];
         for change in changes {
@@ -152,7 +171,7 @@ fn no_commit_lists_a_disk_that_has_changed_since_the_write_looked() {
             change().unwrap();
             let outcome = commit_as(&catalog, checked, Change::Append(table.clone()), &[3]);
             assert_eq!(outcome, Err(disks_changed()));
-            catalog.set_retiring("", false).unwrap();
+            catalog.set_retiring("", false, &Identity::trusted("ada")).unwrap();
         }
         assert_eq!(parts(&catalog)[0], [1, 2]);
     });

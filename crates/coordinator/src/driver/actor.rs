@@ -232,8 +232,10 @@ impl Actor {
                 self.clients.get_mut(&query).and_then(|client| client.collected.remove(&attempt));
             }
             Action::End { query, outcome, totals, planner, trace } => {
-                let ended = self.driver.profile_cache.add(query, planner, trace);
                 if let Some(client) = self.clients.remove(&query) {
+                    let is_own = !outcome.as_ref().is_err_and(Error::is_taken_over);
+                    let epoch = is_own.then_some(client.owned.term.epoch);
+                    let ended = self.driver.profile_cache.add(query, epoch, planner, trace);
                     client.owned.final_totals.get_or_init(|| totals);
                     // It may have been ended for others, whom it must not keep waiting for its reader.
                     if let Err(error) = outcome.clone()

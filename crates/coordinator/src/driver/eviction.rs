@@ -1,12 +1,16 @@
 //! Ends the queries whose results take too much of the spool. They are always those of the user who
 //! has too much, or who has the most when the disk is full.
+//!
+//! What a user has at other coordinators counts as of their last news. Each coordinator ranks the same
+//! queries in the same way, and ends those of the chosen that are its own.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use itertools::Itertools;
-use pivotwell_protocol::{Bytes, Error, Result};
+use pivotwell_protocol::{Bytes, Error, QueryId, Result};
+use serde::{Deserialize, Serialize};
 
 use super::{Driver, Owned};
 use crate::session::{Engine, exceeded};
@@ -15,6 +19,16 @@ const ROUND: Duration = Duration::from_millis(200);
 /// A result that its client is reading has a bounded window, and is never ended for its size.
 const UNREAD_AFTER: Duration = Duration::from_secs(1);
 const SMALL_PROGRAM: Bytes = Bytes::kib(256);
+
+/// What one query counts toward its user's `max_spool`.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct SpoolUse {
+    query: QueryId,
+    user: String,
+    results: Bytes,
+    is_unread: bool,
+    program: Bytes,
+}
 
 /// Keeps each user within `max_spool`, by ending their largest unread results.
 pub fn start_eviction(engine: &Arc<Engine>) -> Result<()> {
@@ -25,16 +39,20 @@ pub fn start_eviction(engine: &Arc<Engine>) -> Result<()> {
 
 fn limit_spool(engine: &Weak<Engine>) {
     while let Some(engine) = engine.upgrade() {
-        for (user, queries) in by_user(&engine.driver) {
-            let (limit, mut held) = (engine.quotas.limits(&user).spool, total(&queries));
-            let unread = queries.iter().filter(|(it, _)| it.spooled.unread_for() > UNREAD_AFTER);
-            for (owned, bytes) in unread {
+        let all = engine.driver.spool_use_in_cluster();
+        for (user, queries) in all.iter().into_group_map_by(|it| &it.user) {
+            let limit = engine.quotas.limits(user).spool;
+            let mut held: Bytes = queries.iter().map(|it| it.results).sum();
+            let unread = queries.iter().filter(|it| it.is_unread && it.results.0 > 0);
+            for largest in unread.sorted_by_key(|it| (it.results, it.query)).rev() {
                 if held <= limit {
                     break;
                 }
-                held = Bytes(held.0 - bytes.0);
-                let error = exceeded("unread results take too much room", limit, "max_spool");
-                engine.driver.fail(owned, error);
+                held = Bytes(held.0 - largest.results.0);
+                if let Some(owned) = engine.driver.terms.get(largest.query) {
+                    let error = exceeded("unread results take too much room", limit, "max_spool");
+                    engine.driver.fail(&owned, error);
+                }
             }
         }
         drop(engine);
@@ -43,14 +61,36 @@ fn limit_spool(engine: &Weak<Engine>) {
 }
 
 impl Driver {
+    /// Of this coordinator's queries.
+    pub fn spool_use(&self) -> Vec<SpoolUse> {
+        let of = |owned: Arc<Owned>| SpoolUse {
+            query: owned.term.query,
+            user: owned.user.clone(),
+            results: if owned.stopped.get().is_none() { owned.spooled.bytes() } else { Bytes(0) },
+            is_unread: owned.spooled.unread_for() > UNREAD_AFTER,
+            program: owned.program_bytes.get().copied().unwrap_or_default(),
+        };
+        self.terms.all().into_iter().map(of).collect()
+    }
+
+    pub fn note_spool_use_elsewhere(&self, all: Vec<SpoolUse>) {
+        *self.spool_use_elsewhere.lock() = all;
+    }
+
+    /// A query that has just moved here counts once.
+    fn spool_use_in_cluster(&self) -> Vec<SpoolUse> {
+        let elsewhere = self.spool_use_elsewhere.lock().clone();
+        self.spool_use().into_iter().chain(elsewhere).unique_by(|it| it.query).collect()
+    }
+
     /// Fails if the programs of the user's queries would take more room than their results may.
     pub(super) fn admit_program(&self, owned: &Owned, size: Bytes) -> Result<()> {
         if *owned.program_bytes.get_or_init(|| size) <= SMALL_PROGRAM {
             return Ok(());
         }
         let limit = self.scheduler.lock().limits_of(&owned.user).spool;
-        let own = self.terms.all().into_iter().filter(|it| it.user == owned.user);
-        match own.filter_map(|it| it.program_bytes.get().copied()).sum::<Bytes>() <= limit {
+        let own = self.spool_use_in_cluster().into_iter().filter(|it| it.user == owned.user);
+        match own.map(|it| it.program).sum::<Bytes>() <= limit {
             true => Ok(()),
             false => Err(exceeded(
                 "the constants of open queries take too much room",

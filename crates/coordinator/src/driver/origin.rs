@@ -3,6 +3,7 @@
 //! A new owner plans from this and never from the SQL, so the files, the statistics and `now()` are
 //! the ones that the first owner pinned.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{Schema, SchemaRef};
@@ -11,7 +12,7 @@ use arrow::ipc::root_as_schema;
 use arrow::ipc::writer::DictionaryTracker;
 use pivotwell_planner::query::Query;
 use pivotwell_planner::{Capacity, Planner};
-use pivotwell_protocol::{Error, Result, Settings, SqlState};
+use pivotwell_protocol::{Error, FileId, Result, Settings, SqlState};
 use pivotwell_transport::control;
 use serde::{Deserialize, Serialize};
 
@@ -56,4 +57,11 @@ impl Origin {
         let Self { query, settings, capacity, program, .. } = self;
         Ok((ordering.run(allowance(&query), || Planner::new(query, settings, capacity))?, program))
     }
+}
+
+/// Those that the query with this origin reads. If it cannot be decoded, nobody can go on with it.
+pub fn stored_files_of(encoded: &[u8]) -> HashSet<FileId> {
+    let tables = Origin::decode(encoded).map(|(origin, _)| origin.query.tables).unwrap_or_default();
+    let files = tables.iter().flat_map(|table| &table.files);
+    files.filter_map(|it| Some(it.file.stored.as_ref()?.id)).collect()
 }

@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 
 use chrono::Utc;
 use parking_lot::Mutex;
-use pivotwell_catalog::SavedProfile;
+use pivotwell_catalog::{QueryChange, SavedProfile};
 use pivotwell_planner::Planner;
 use pivotwell_protocol::profile::{Breakdown, Profile, Progress};
-use pivotwell_protocol::{Error, QueryId, Result};
+use pivotwell_protocol::{Error, QueryId, Result, Term, Totals};
 use pivotwell_scheduler::Trace;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,8 @@ pub struct Ended {
     pub planner: Box<Planner>,
     trace: Box<Trace>,
     at: Duration,
+    /// See [`SavedProfile::epoch`].
+    epoch: Option<u32>,
 }
 
 impl Ended {
@@ -61,8 +63,14 @@ impl ProfileCache {
         Self { epoch: Instant::now(), unsaved: Mutex::default() }
     }
 
-    pub fn add(&self, query: QueryId, planner: Box<Planner>, trace: Box<Trace>) -> Arc<Ended> {
-        let ended = Arc::new(Ended { planner, trace, at: self.epoch.elapsed() });
+    pub fn add(
+        &self,
+        query: QueryId,
+        epoch: Option<u32>,
+        planner: Box<Planner>,
+        trace: Box<Trace>,
+    ) -> Arc<Ended> {
+        let ended = Arc::new(Ended { planner, trace, at: self.epoch.elapsed(), epoch });
         let mut unsaved = self.unsaved.lock();
         if unsaved.len() < MAX_UNSAVED {
             unsaved.insert(query, ended.clone());
@@ -79,10 +87,11 @@ impl Driver {
 
     /// As JSON. That of another coordinator's query is as old as its last saving.
     pub fn profile(&self, query: QueryId) -> Result<Option<String>> {
-        match self.draw(query)? {
-            Some(profile) => Ok(Some(profile.json)),
-            None => self.catalog.profile(query),
-        }
+        let Some((own, _)) = self.draw(query)? else { return self.catalog.profile(query) };
+        let has_moved =
+            self.catalog.query(query)?.is_some_and(|it| Some(it.takeovers) != own.epoch);
+        let later = if has_moved { self.catalog.profile(query)? } else { None };
+        Ok(later.or(Some(own.json)))
     }
 
     pub fn breakdown(&self, query: QueryId) -> Result<Option<Breakdown>> {
@@ -105,7 +114,13 @@ impl Driver {
         let running =
             if running_too { self.scheduler.lock().older_than(NOTABLE) } else { Vec::new() };
         let drawn = ended.iter().chain(&running).filter_map(|&query| self.draw(query).transpose());
-        let saved = drawn.collect::<Result<Vec<_>>>().and_then(|profiles| {
+        let saved = drawn.collect::<Result<Vec<_>>>().and_then(|drawn| {
+            for &(SavedProfile { query, epoch, .. }, totals) in &drawn {
+                if let Some((epoch, totals)) = epoch.zip(totals) {
+                    self.catalog.record(Term { query, epoch }, QueryChange::Spent(totals), drop);
+                }
+            }
+            let profiles: Vec<_> = drawn.into_iter().map(|(profile, _)| profile).collect();
             if profiles.is_empty() { Ok(()) } else { self.catalog.save_profiles(&profiles) }
         });
         for query in ended {
@@ -116,22 +131,34 @@ impl Driver {
         saved
     }
 
-    fn draw(&self, query: QueryId) -> Result<Option<SavedProfile>> {
+    /// With a running query's totals of the same moment.
+    fn draw(&self, query: QueryId) -> Result<Option<(SavedProfile, Option<Totals>)>> {
         let ended = self.profile_cache.unsaved.lock().get(&query).cloned();
         let drawing = std::panic::AssertUnwindSafe(|| match ended {
-            Some(ended) => Some((ended.trace.profile(&ended.planner, ended.at)?, ended.at)),
+            Some(ended) => {
+                Some((ended.trace.profile(&ended.planner, ended.at)?, ended.at, ended.epoch, None))
+            }
             None => {
+                // One whose term has just ended is about to leave its last profile, with that term.
+                let epoch = self.terms.get(query).map_or(0, |it| it.term.epoch);
                 let scheduler = self.scheduler.lock();
-                Some((scheduler.profile(query)?, scheduler.now()))
+                Some((
+                    scheduler.profile(query)?,
+                    scheduler.now(),
+                    Some(epoch),
+                    scheduler.totals(query),
+                ))
             }
         });
-        let Ok(Some((profile, at))) = std::panic::catch_unwind(drawing) else { return Ok(None) };
+        let Ok(Some((profile, at, epoch, totals))) = std::panic::catch_unwind(drawing) else {
+            return Ok(None);
+        };
         let timeline = &profile.timeline;
         let notable = timeline.seconds >= NOTABLE.as_secs_f64() || timeline.faults_in_all > 0;
         let age =
             self.profile_cache.epoch.elapsed().saturating_sub(at).as_secs_f64() + timeline.seconds;
         let began_at = Utc::now().timestamp_micros() as f64 / 1e3 - age * 1e3;
         let json = serde_json::to_string(&Dated { began_at, profile }).map_err(Error::internal)?;
-        Ok(Some(SavedProfile { query, notable, json }))
+        Ok(Some((SavedProfile { query, epoch, notable, json }, totals)))
     }
 }

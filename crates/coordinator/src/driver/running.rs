@@ -61,6 +61,11 @@ impl Receipts {
         self.owned.recoverable
     }
 
+    /// See [`Owned::is_tied`].
+    pub fn set_tied(&self, is_tied: bool) {
+        self.owned.is_tied.store(is_tied, Relaxed);
+    }
+
     /// If the query can be taken over: where the page ends that has the row after the first `rows`.
     pub fn page_end(&self, rows: u64) -> Option<u64> {
         self.page_after(rows).map(|(end, _)| end)
@@ -210,7 +215,7 @@ impl RunningQuery {
 
     fn poll_batch(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<RecordBatch>>> {
         loop {
-            if let Some(error) = self.owned.stopped.get() {
+            if let Some(error) = self.owned.stopped.watch(cx) {
                 return Poll::Ready(Err(error.clone()));
             }
             if let Some((slice, before)) = &mut self.reading {
@@ -274,7 +279,9 @@ impl Stream for RunningQuery {
 impl Drop for RunningQuery {
     fn drop(&mut self) {
         if self.last.is_none() {
-            let (term, error) = (self.owned.term, Error::cancelled());
+            // This may overtake the report of a takeover, after which workers must keep the outputs.
+            let error = self.owned.stopped.get().cloned().unwrap_or_else(Error::cancelled);
+            let term = self.owned.term;
             self.driver.tell_as(term, Event::Stopped { query: term.query, error });
         }
     }

@@ -4,9 +4,11 @@
 use std::collections::HashMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
+use std::task::Context;
 use std::time::Instant;
 
 use futures::FutureExt;
+use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use pivotwell_protocol::{Bytes, Error, QueryId, Result, Rows, Term, Totals};
 use tokio::sync::oneshot;
@@ -22,6 +24,8 @@ pub struct Owned {
     pub spooled: Arc<Account>,
     /// The size of its program, which holds its constants.
     pub program_bytes: OnceLock<Bytes>,
+    /// Set if its lists of files are large.
+    pub file_list_bytes: OnceLock<Bytes>,
     /// Set once the scheduler is done with it, which may be long before its client is.
     pub final_totals: OnceLock<Totals>,
     /// Of a write or an export: the rows in its files so far. Its scheduler counts only the files.
@@ -30,10 +34,38 @@ pub struct Owned {
     pub hides_rows: AtomicBool,
     /// It can be taken over.
     pub recoverable: bool,
-    /// Why it was stopped from outside its session. Its reader gets no more rows.
-    pub stopped: OnceLock<Error>,
+    /// Its client would lose its answer or its transaction if it were sent to another coordinator.
+    pub is_tied: AtomicBool,
+    pub stopped: StopReason,
     /// Somebody has asked for its end, which must also reach it before it is with the scheduler.
     pub cancelled: CancellationToken,
+}
+
+/// Why a query was stopped from outside its session. Its reader then gets no more rows, and is woken
+/// whatever it was waiting for.
+#[derive(Default)]
+pub struct StopReason {
+    error: OnceLock<Error>,
+    reader: AtomicWaker,
+}
+
+impl StopReason {
+    pub fn get(&self) -> Option<&Error> {
+        self.error.get()
+    }
+
+    /// The first reason stands. Says whether this is the first.
+    pub(super) fn set(&self, error: Error) -> bool {
+        let is_first = self.error.set(error).is_ok();
+        self.reader.wake();
+        is_first
+    }
+
+    /// Like [`Self::get`], and wakes the reader's task if a reason comes later.
+    pub(super) fn watch(&self, cx: &Context<'_>) -> Option<&Error> {
+        self.reader.register(cx.waker());
+        self.get()
+    }
 }
 
 impl Owned {
@@ -79,10 +111,12 @@ impl Terms {
             began: Instant::now(),
             spooled,
             program_bytes,
+            file_list_bytes: OnceLock::new(),
             final_totals,
             rows_written: Mutex::default(),
             hides_rows: AtomicBool::new(false),
             recoverable,
+            is_tied: AtomicBool::new(term == Term::first(term.query)),
             stopped,
             cancelled,
         });
@@ -91,7 +125,7 @@ impl Terms {
             Some(other) if other.term.epoch > term.epoch => Some(owned.clone()),
             _ => all.insert(term.query, owned.clone()),
         };
-        displaced.inspect(|earlier| drop(earlier.stopped.set(Error::taken_over())));
+        displaced.inspect(|earlier| _ = earlier.stopped.set(Error::taken_over()));
         owned
     }
 

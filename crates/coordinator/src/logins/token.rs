@@ -22,23 +22,29 @@ pub fn issue(name: &str, key: Option<&[u8]>, now: DateTime<Utc>) -> String {
 }
 
 pub fn redeem(users: &Users, token: &str, now: DateTime<Utc>) -> Option<Identity> {
+    let (identity, id) = verify(users, token, now)?;
+    users.named(&identity.name).is_none_or(|it| !it.ended_tokens.contains(id)).then_some(identity)
+}
+
+/// Its user and its id, also if it was ended early.
+fn verify<'a>(users: &Users, token: &'a str, now: DateTime<Utc>) -> Option<(Identity, &'a str)> {
     let (claim, signature) = token.rsplit_once('.')?;
     let (name, id) = claim.split_once('.')?;
     let name = String::from_utf8(BASE64.decode(name).ok()?).ok()?;
     if users.is_empty() {
-        return Some(Identity::trusted(name));
+        return Some((Identity::trusted(name), id));
     }
     let user = users.named(&name);
     let key = Key::new(HMAC_SHA256, user.map_or(&users.decoy_key, |user| &user.token_key));
     hmac::verify(&key, claim.as_ref(), &BASE64.decode(signature).ok()?).ok()?;
     let (user, last_hour) = (user?, id.split('.').next()?.parse().ok()?);
-    (hour(now) <= last_hour && !user.ended_tokens.contains(id)).then(|| user.identity())
+    (hour(now) <= last_hour).then(|| (user.identity(), id))
 }
 
-/// What ends the token, if it is good for an account.
+/// What ends the token, if it is for an account. An earlier end may not have been confirmed.
 pub fn end(users: &Users, token: &str, now: DateTime<Utc>) -> Option<UserChange> {
-    let name = redeem(users, token, now).filter(|it| it.account.is_some())?.name;
-    let (_, id) = token.rsplit_once('.')?.0.split_once('.')?;
+    let (Identity { name, .. }, id) =
+        verify(users, token, now).filter(|it| it.0.account.is_some())?;
     // Another coordinator's clock may be behind.
     let oldest_valid = (hour(now) - LIFE_HOURS).to_string();
     Some(UserChange::EndToken { name, id: id.into(), oldest_valid })

@@ -40,14 +40,29 @@ pub fn decode(mut bytes: &[u8]) -> Option<String> {
     let groups: Vec<u16> = (0..count)
         .map(|_| bytes.try_get_u16().ok().filter(|group| *group < 10_000))
         .collect::<Option<_>>()?;
-    let digits = |power: i32| {
+    // Leading zeros are never written, so the work is in proportion to the memory that is charged.
+    let first = groups.iter().position(|group| *group != 0).map_or(-1, |at| weight - at as i32);
+    let mut text = String::from(sign);
+    let group = |power: i32| {
         let group = usize::try_from(weight - power).ok().and_then(|index| groups.get(index));
-        format!("{:04}", group.unwrap_or(&0))
+        group.copied().unwrap_or(0)
     };
-    let whole: String = (0..=weight).rev().map(digits).collect();
-    let fraction: String = (1..=scale.div_ceil(4)).map(|place| digits(-(place as i32))).collect();
-    let point = if scale == 0 { "" } else { "." };
-    Some(format!("{sign}{:0>1}{point}{}", whole.trim_start_matches('0'), &fraction[..scale]))
+    let push = |text: &mut String, power| match group(power) {
+        0 => text.push_str("0000"),
+        group => {
+            text.extend([1000, 100, 10, 1].map(|it| char::from(b'0' + (group / it % 10) as u8)))
+        }
+    };
+    text += &group(first.max(0)).to_string();
+    (0..first).rev().for_each(|power| push(&mut text, power));
+    if scale > 0 {
+        text.push('.');
+        let end = text.len() + scale;
+        (1..=scale.div_ceil(4) as i32).for_each(|place| push(&mut text, -place));
+        text.truncate(end);
+    }
+    text.shrink_to_fit();
+    Some(text)
 }
 
 #[cfg(test)]

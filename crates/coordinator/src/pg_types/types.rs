@@ -70,6 +70,15 @@ impl Format {
     }
 }
 
+/// Nothing is read in place of bytes that are no text.
+pub fn check_text(bytes: &[u8]) -> Result<()> {
+    let unreadable = str::from_utf8(bytes).err().map(|error| bytes[error.valid_up_to()]);
+    unreadable.or(bytes.contains(&0).then_some(0)).map_or(Ok(()), |byte| {
+        let message = format!("invalid byte sequence for encoding \"UTF8\": {byte:#04x}");
+        Err(Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message))
+    })
+}
+
 /// The type of a list's elements.
 pub fn list_element(data_type: &DataType) -> Option<&DataType> {
     use DataType::*;
@@ -155,10 +164,27 @@ pub fn declared_parameter(postgres: &Type) -> Parameter {
     Parameter { text_type, ..Parameter::null(arrow_type(postgres)) }
 }
 
+/// Refuses a value of a type that we lack. As a text it would take the type of whatever it meets, and a
+/// `timetz` would lose its zone. The names of objects in the catalog are looked up from text.
+pub fn check_bindable(postgres: &Type) -> Result<()> {
+    let item = postgres.name().trim_start_matches('_');
+    let is_text = ["text", "varchar", "bpchar", "name", "char", "cstring"].contains(&item);
+    if is_text || item.starts_with("reg") || arrow_type(postgres) != Some(DataType::Utf8) {
+        return Ok(());
+    }
+    Err(Error::unsupported(format!("a parameter of type {postgres}"))
+        .with_hint("Convert the value to a type that Pivotwell has, or bind it as text."))
+}
+
 /// The type that a client is told of a parameter that it has declared none for.
 pub fn inferred_type(parameter: &Parameter) -> Type {
     match (parameter.data_type.as_ref().map_or(Type::TEXT, postgres_type), parameter.text_type) {
         (Type::TEXT, Some(BaseType::Char)) => Type::BPCHAR,
+        (Type::TEXT, Some(BaseType::Varchar)) => Type::VARCHAR,
+        (Type::TEXT, Some(BaseType::Name)) => Type::NAME,
+        (Type::TEXT, Some(BaseType::Byte)) => Type::CHAR,
+        (Type::TEXT_ARRAY, Some(BaseType::Varchar)) => Type::VARCHAR_ARRAY,
+        (Type::TEXT_ARRAY, Some(BaseType::Name)) => Type::NAME_ARRAY,
         (Type::TEXT_ARRAY, Some(BaseType::Char)) => Type::BPCHAR_ARRAY,
         (other, _) => other,
     }
@@ -221,7 +247,7 @@ fn as_read(field: &Field) -> (Type, i32) {
 }
 
 /// A column's type and its modifier.
-fn described(field: &Field) -> (Type, i32) {
+pub fn described(field: &Field) -> (Type, i32) {
     let held = field.data_type();
     match SqlType::marked_on(field).map(|it| (it.base, it.modifier)) {
         Some((BaseType::Char, _)) if held.is_nested() => (Type::TEXT_ARRAY, -1),

@@ -16,11 +16,18 @@ const HEADER_BYTES: usize = size_of::<u64>();
 pub struct Channel {
     socket: Mutex<BufReader<UnixStream>>,
     broken: AtomicBool,
+    largest_received: Bytes,
 }
 
 impl Channel {
-    pub fn new(socket: UnixStream) -> Self {
-        Self { socket: BufReader::with_capacity(32 << 10, socket).into(), broken: false.into() }
+    pub fn to_sandbox(socket: UnixStream) -> Self {
+        let socket = BufReader::with_capacity(32 << 10, socket).into();
+        Self { socket, broken: false.into(), largest_received: LARGEST_MESSAGE }
+    }
+
+    /// A sandbox takes whatever fits its memory.
+    pub fn to_coordinator(socket: UnixStream) -> Self {
+        Self { largest_received: Bytes(u64::MAX), ..Self::to_sandbox(socket) }
     }
 
     /// Whether the other side has hung up.
@@ -42,7 +49,7 @@ impl Channel {
         let (mut socket, mut header) = (self.socket.lock(), [0; HEADER_BYTES]);
         socket.read_exact(&mut header).map_err(|cause| self.break_off(&cause))?;
         let size = Bytes(u64::from_le_bytes(header));
-        if size > LARGEST_MESSAGE {
+        if size > self.largest_received {
             let message = format!("a plan or a batch of rows of {size} is too large");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
                 .with_detail(format!("The coordinator takes up to {LARGEST_MESSAGE}.")));

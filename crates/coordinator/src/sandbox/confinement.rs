@@ -23,7 +23,7 @@ pub fn confined(
     serve: impl FnOnce(Arc<Channel>) -> Result<()> + Send + 'static,
 ) -> Result<()> {
     let socket = std::io::stdin().as_fd().try_clone_to_owned().map_err(Error::internal)?;
-    let channel = Arc::new(Channel::new(UnixStream::from(socket)));
+    let channel = Arc::new(Channel::to_coordinator(UnixStream::from(socket)));
     let work = move || {
         let served = catch_unwind(AssertUnwindSafe(|| limit(memory).and_then(|()| serve(channel))));
         if let Ok(Err(error)) = served {

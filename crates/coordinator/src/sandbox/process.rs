@@ -53,7 +53,7 @@ impl Process {
                 .stdout(Stdio::null())
                 .stderr(last_words.try_clone()?)
                 .spawn()?;
-            let channel = Arc::new(Channel::new(socket));
+            let channel = Arc::new(Channel::to_sandbox(socket));
             Ok(Self { child, last_words, channel, sent: Sent::default() })
         };
         start().map_err(|cause: std::io::Error| {

@@ -204,6 +204,14 @@ impl Sessions {
         self.send(Signal::new(pid, SignalKind::Cancel, Some(secret)));
     }
 
+    /// Cancels the running statement and every later one, at whichever coordinator has the session.
+    pub fn cancel_for_good(&self, pid: i32, secret: i32) {
+        let signal = Signal::new(pid, SignalKind::Terminate, Some(secret));
+        if !self.deliver(&signal) {
+            self.send(signal);
+        }
+    }
+
     /// Says whether the session is this coordinator's.
     fn deliver(&self, &Signal { pid, kind, secret, .. }: &Signal) -> bool {
         let Some(session) = self.open.lock().0.get(&pid).and_then(Weak::upgrade) else {
@@ -212,6 +220,8 @@ impl Sessions {
         match kind {
             _ if secret.is_some_and(|secret| secret != session.secret) => {}
             SignalKind::Cancel => session.interrupts().iter().for_each(Interrupt::cancel),
+            // Only the session's own client has the secret.
+            SignalKind::Terminate if secret.is_some() => session.terminate(&Error::cancelled()),
             SignalKind::Terminate => {
                 let message = "terminating connection due to administrator command";
                 session.terminate(&Error::new(SqlState::ADMIN_SHUTDOWN, message));

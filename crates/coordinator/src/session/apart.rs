@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use datafusion::logical_expr::TableType;
 use parking_lot::Mutex;
@@ -48,13 +49,17 @@ impl Session {
     }
 
     /// The last answer of a call, whose changes commit before it is read. So its query must not be
-    /// able to fail after that.
-    pub async fn before_commit(&self, answer: Answer) -> Result<Answer> {
+    /// able to fail after that, and `check` must refuse any rows that could not be sent.
+    pub async fn before_commit<Checking: Future<Output = Result<()>>>(
+        &self,
+        answer: Answer,
+        check: impl Fn(RecordBatch) -> Checking,
+    ) -> Result<Answer> {
         if self.in_transaction() || !self.has_uncommitted_changes() {
             return Ok(answer);
         }
         let room = self.engine.quotas.limits(&self.identity.name).spool;
-        answer.computed(self.engine.driver.spool.clone(), room).await
+        answer.computed(self.engine.driver.spool.clone(), room, check).await
     }
 
     pub fn all_variables(&self) -> impl Iterator<Item = (&'static str, String)> {

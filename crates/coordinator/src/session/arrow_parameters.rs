@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, DurationNanosecondType, Int64Type, TimeUnit};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::{Parameter, Value};
-use crate::pg_types::TextColumn;
+use crate::pg_types::{TextColumn, check_text};
 
 pub const MAX_BYTES: usize = 16 << 20;
 
@@ -37,6 +37,9 @@ fn declared(data_type: &DataType) -> Option<DataType> {
     match data_type {
         DataType::Null => None,
         DataType::Float16 => Some(DataType::Float32),
+        DataType::FixedSizeBinary(_) if *data_type != pivotwell_dialect::UUID => {
+            Some(DataType::Binary)
+        }
         DataType::Dictionary(_, values) => declared(values),
         DataType::List(element) | DataType::LargeList(element) => {
             let element = declared(element.data_type()).unwrap_or(DataType::Null);
@@ -85,6 +88,7 @@ fn value(one: &ArrayRef, room: &mut Room) -> Result<Value> {
             TextColumn::new(one)?.write(0, &mut text);
             add_nanoseconds(one, &mut text)?;
             room.take(text.len())?;
+            check_text(&text)?;
             return String::from_utf8(text).map(Value::Text).map_err(malformed);
         }
     };

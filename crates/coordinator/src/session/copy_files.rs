@@ -102,7 +102,14 @@ fn files(parser: &mut Parser) -> Result<(String, Format, Vec<String>)> {
     let stored_as =
         parser.parse_keywords(&[K::STORED, K::AS]).then(|| value(parser)).transpose()?;
     let mut force_null = Vec::new();
-    let mut options = Options::new(options(parser, &mut force_null)?);
+    let mut given = options(parser, &mut force_null)?;
+    let is_told = stored_as.is_some() || given.iter().any(|it| it.0.eq_ignore_ascii_case("format"));
+    if !is_told && extension(&location).is_some_and(|it| it.eq_ignore_ascii_case("tsv")) {
+        let has_delimiter = given.iter().any(|it| it.0.to_lowercase().ends_with("delimiter"));
+        given.push(("format".into(), "csv".into()));
+        given.extend((!has_delimiter).then(|| ("delimiter".into(), "\t".into())));
+    }
+    let mut options = Options::new(given);
     let has_header = stored_as.is_some();
     let format = stored_as.or_else(|| options.take("format"));
     let format = format.as_deref().or(extension(&location)).unwrap_or("parquet").to_lowercase();

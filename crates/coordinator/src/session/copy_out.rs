@@ -206,3 +206,8 @@ fn one_byte(given: Option<String>, default: u8) -> Result<u8> {
 fn invalid(message: String) -> Error {
     Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
 }
+
+pub fn other_protocol() -> Error {
+    Error::unsupported("COPY TO STDOUT outside the PostgreSQL protocol")
+        .with_hint("Run the query itself. For CSV, use pivotwell sql --format csv, or psql.")
+}

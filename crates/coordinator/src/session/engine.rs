@@ -14,6 +14,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::activity::Sessions;
 use super::quotas::Quotas;
 use super::threads::Threads;
+use super::view_upgrade::ViewUpgrades;
 use crate::driver::{Driver, Ordering};
 use crate::listener::Listeners;
 use crate::logins::Logins;
@@ -38,6 +39,7 @@ pub struct Engine {
     pub(super) threads: Threads,
     pub(super) sandboxes: Arc<Sandboxes>,
     pub(super) export_memory: Arc<dyn MemoryPool>,
+    pub(super) view_upgrades: ViewUpgrades,
 }
 
 impl Engine {
@@ -80,6 +82,7 @@ impl Engine {
             threads,
             sandboxes,
             export_memory,
+            view_upgrades: ViewUpgrades::default(),
         })
     }
 

@@ -16,7 +16,7 @@ use itertools::Itertools;
 use pivotwell_dialect::{raise, to_error};
 use pivotwell_formats::write::{Draft, Writer as FileWriter};
 use pivotwell_protocol::{
-    Error, File, FolderTarget, Result, Rows, SqlState, Target, Totals, WrittenFile,
+    Error, File, FolderTarget, Identity, Result, Rows, SqlState, Target, Totals, WrittenFile,
 };
 use pivotwell_runtime::batch::is_json;
 use pivotwell_runtime::numerics::Rounding;
@@ -28,6 +28,7 @@ use super::copy_files::Export;
 use super::history::abandoned;
 use super::writes::Writer;
 use super::{Session, Statement};
+use crate::storage::Proof;
 
 /// An interrupted export gets so long to clean up before its client is told, and does the rest after.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -75,11 +76,18 @@ struct Exporter {
     /// Nobody waits for the statement any more.
     unwanted: CancellationToken,
     verdict: Verdict,
+    proof: Option<Proof>,
+    author: Identity,
 }
 
 impl Session {
-    /// Returns PostgreSQL's tag.
-    pub(super) async fn export(&self, statement: &Statement, export: Export) -> Result<String> {
+    /// Returns PostgreSQL's tag. It is published only if `proof` covers all that it has read.
+    pub(super) async fn export(
+        &self,
+        statement: &Statement,
+        export: Export,
+        proof: Option<Proof>,
+    ) -> Result<String> {
         let outlet = self.engine.tables.outlet(&export.location)?;
         export.check_extension()?;
         let writer = self.writer(statement).await?;
@@ -100,8 +108,16 @@ impl Session {
         let unwanted = CancellationToken::new();
         let _waiting = unwanted.clone().drop_guard();
         let (verdict, interrupt) = (Verdict::default(), writer.interrupt.clone());
-        let exporter =
-            Exporter { writer, export, schema, reservation, unwanted, verdict: verdict.clone() };
+        let exporter = Exporter {
+            writer,
+            export,
+            schema,
+            reservation,
+            unwanted,
+            verdict: verdict.clone(),
+            proof,
+            author: self.identity.clone(),
+        };
         let mut running = std::pin::pin!(self.engine.threads.finish(exporter.run(rows, outlet)));
         let rows = match interrupt.guard(async { Ok((&mut running).await) }).await {
             Ok(outcome) => outcome,
@@ -189,9 +205,16 @@ impl Exporter {
         Ok(files.iter().map(WrittenFile::rows).sum())
     }
 
-    /// The history may have said already that it failed.
+    /// The history may have said already that it failed, or the catalog may have been an old one.
     async fn may_publish(&self) -> Result<()> {
-        self.while_wanted(self.writer.interrupt.guard(self.writer.record.check_owned())).await
+        let Writer { engine, record, interrupt, .. } = &self.writer;
+        let checking = async {
+            record.begin_publishing().await?;
+            engine.logins.current(&self.author).await?.require_admin("write files")?;
+            let Some(proof) = self.proof else { return Ok(()) };
+            engine.storage.check_proof(proof).await
+        };
+        self.while_wanted(interrupt.guard(checking)).await
     }
 
     fn begin(&self, draft: Box<dyn Draft>) -> Result<FileWriter> {

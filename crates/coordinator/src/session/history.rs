@@ -56,10 +56,10 @@ impl Record {
         Self { engine: engine.clone(), id: term.query, owned, began: Instant::now(), ended: false }
     }
 
-    /// Fails if the catalog has given the query up, as after a long pause of its coordinator.
-    pub async fn check_owned(&self) -> Result<()> {
+    /// For an export. Fails if the catalog has given it up, as after a long pause of its coordinator.
+    pub async fn begin_publishing(&self) -> Result<()> {
         let (done, written) = oneshot::channel();
-        let (catalog, change) = (self.engine.catalog(), QueryChange::Queued(false));
+        let (catalog, change) = (self.engine.catalog(), QueryChange::Publishing);
         catalog.record(self.owned.term, change, |outcome| drop(done.send(outcome)));
         match clock::timeout(TIME_TO_RECORD, written).await {
             Some(outcome) => outcome.unwrap_or_else(|_| Err(Error::taken_over())),

@@ -55,8 +55,8 @@ impl Host {
     async fn carry_out(&self, job: Job) -> Report {
         let (task, inputs) = match job {
             Job::Parse { sql, marks } => {
-                let sql = if marks { number_placeholders(&sql).into() } else { sql };
-                let encoded = encode(Statement::parse_all(&sql));
+                let sql = if marks { number_placeholders(&sql).map(Into::into) } else { Ok(sql) };
+                let encoded = encode(sql.and_then(|sql| Statement::parse_all(&sql)));
                 return Report::Done { encoded, assignments: Vec::new() };
             }
             Job::DescribeViews(changes) => {

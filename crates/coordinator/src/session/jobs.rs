@@ -100,6 +100,8 @@ pub struct SentWrite {
     pub layout: Layout,
     pub rows: Option<SentQuery>,
     pub if_not_exists: bool,
+    /// Those that its query reads.
+    pub views: Vec<String>,
 }
 
 /// See [`Change::Create`](pivotwell_catalog::Change::Create).

@@ -2,6 +2,7 @@
 
 use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_sql::tables::StoredFiles;
 use serde::{Deserialize, Serialize};
 
 use super::{Answer, Session};
@@ -41,16 +42,32 @@ pub(super) const INCOMPLETE_TABLES: [&str; 2] = ["incomplete_table", "missing_fi
 
 impl Session {
     pub(super) async fn retire(&self, worker: String, retiring: bool) -> Result<&'static str> {
-        self.engine.storage.set_retiring(worker, retiring).await.map(|()| "ALTER WORKER")
+        let (storage, by) = (&self.engine.storage, self.identity.clone());
+        self.interrupt.guard(StoredFiles::check(storage)).await?;
+        match storage.prepare_retiring(worker.clone(), retiring, by.clone()).await? {
+            true => storage.await_commit_quorum().await?,
+            false => self.interrupt.guard(storage.await_commit_quorum()).await?,
+        }
+        storage.set_retiring(worker, retiring, by).await.map(|()| "ALTER WORKER")
     }
 
     pub(super) async fn accept_catalog(&self) -> Result<Answer> {
-        self.engine.storage.accept_catalog().await?;
-        self.incomplete_tables().await
+        let (storage, logins) = (&self.engine.storage, &self.engine.logins);
+        loop {
+            let preparing = async {
+                let acceptance = storage.prepare_acceptance().await?;
+                let user = logins.current(&self.identity).await?;
+                user.require_admin("accept the catalog").map(|()| acceptance)
+            };
+            if storage.accept_catalog(self.interrupt.guard(preparing).await?).await? {
+                return self.incomplete_tables().await;
+            }
+        }
     }
 
     pub(super) async fn recover_catalog(&self) -> Result<Answer> {
-        self.engine.storage.recover_catalog().await?;
+        self.interrupt.guard(self.engine.storage.recover_catalog()).await?;
+        self.upgrade_recovered_views().await?;
         self.incomplete_tables().await
     }
 

@@ -56,7 +56,9 @@ impl Engine {
     fn merges(&self, known: HashMap<i64, u64>) -> Result<(Vec<Merge>, HashMap<i64, u64>)> {
         let catalog = self.catalog();
         let (manifests, mut merges, mut tidy) = (catalog.manifests()?, Vec::new(), HashMap::new());
-        for table in catalog.tables() {
+        for table in
+            catalog.tables().into_iter().filter(|it| it.definition.check_readable().is_ok())
+        {
             let Some(manifest) = manifests.tables.get(&table.id) else { continue };
             let readable = manifest.files().filter(|entry| !entry.holders.is_empty());
             let sizes = readable.map(|Entry { id, description, .. }| {
@@ -78,7 +80,7 @@ impl Engine {
         let Staged { write, unrecorded, .. } =
             self.stage_merge(tables, merge, Interrupt::default()).await?;
         let committing = self.storage.committing(catalog, Vec::from_iter(write));
-        let outcome = committing.commit(Some(unrecorded.record.owned.term)).await;
+        let outcome = committing.commit(None, Some(unrecorded.record.owned.term)).await;
         let _ = unrecorded.record(outcome.as_ref().err()).await;
         outcome
     }
@@ -103,6 +105,7 @@ impl Engine {
                 rows: Some(rows),
                 if_not_exists: false,
                 read: Vec::new(),
+                views: Vec::new(),
             }))
         });
         let (engine, settings) = (self.clone(), Default::default());
@@ -122,7 +125,7 @@ impl Session {
         let sizes = own
             .iter()
             .filter_map(|it| Some((it.file.stored.as_ref()?.id, it.rows(), it.file.size)));
-        let merged = pivotwell_replication::to_merge(sizes);
+        let merged = pivotwell_replication::last_to_merge(&Vec::from_iter(sizes));
         if merged.len() < OWN_FILES_WORTH_A_MERGE {
             return Ok(());
         }

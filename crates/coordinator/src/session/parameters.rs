@@ -6,6 +6,7 @@
 mod frames;
 mod inexact;
 mod inference;
+mod keys;
 mod modifiers;
 mod texts;
 
@@ -23,7 +24,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_visit::{Visit, VisitMut, visit_expressions, visit_expressions_mut};
 use serde::{Deserialize, Serialize};
 
-pub use self::inference::infer;
+pub use self::inference::{StoredColumn, infer};
 pub use self::modifiers::mark_open_modifiers;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -119,12 +120,16 @@ pub enum Purpose {
 
 pub fn bind(query: &mut ast::Query, parameters: &[Parameter], purpose: Purpose) -> Result<()> {
     frames::bind(query, parameters, purpose)?;
-    let visited = query.visit(&mut Binder { parameters, names: Vec::new() });
+    if purpose == Purpose::Running && parameters.len() > 1 {
+        keys::tell_apart(query, parameters);
+    }
+    let visited = query.visit(&mut Binder { parameters, purpose, names: Vec::new() });
     visited.break_value().map_or(Ok(()), Err)
 }
 
 struct Binder<'a> {
     parameters: &'a [Parameter],
+    purpose: Purpose,
     /// Of the columns of each `SELECT` that is being bound, as it was written.
     names: Vec<Vec<Option<String>>>,
 }
@@ -143,39 +148,27 @@ impl Binder<'_> {
                 _ => ast::Value::Null,
             };
         }
-        match expr {
-            // A quoted constant beside an array would be read as an array.
-            Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right }
-                if !is_other_operator(left) && !is_other_operator(right) =>
-            {
-                for operand in [left, right] {
-                    if let Some(bound @ Parameter { data_type: Some(own), .. }) =
-                        parameter(operand, self.parameters)?
-                        && own.is_string()
-                    {
-                        **operand = cast(bound.literal()?, "TEXT")?;
-                    }
+        // A quoted constant beside an array would be read as an array.
+        if let Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } = expr {
+            for operand in [left, right] {
+                if let Some(bound @ Parameter { data_type: Some(own), .. }) =
+                    parameter(operand, self.parameters)?
+                    && own.is_string()
+                {
+                    **operand = cast(bound.literal()?, "TEXT")?;
                 }
             }
-            _ => {}
         }
         Ok(())
     }
 
     fn bind_whole(&self, expr: &mut Expr) -> Result<()> {
-        if let Some(bound) = parameter(expr, self.parameters)? {
+        if let Some(bound) = parameter(expr, self.parameters)?
+            && (bound.data_type.is_some() || self.purpose != Purpose::Typing)
+        {
             *expr = bound.literal()?;
         }
         Ok(())
-    }
-}
-
-/// The dialect spells `a -> b` as `a || "->" || b` until it plans it.
-fn is_other_operator(operand: &Expr) -> bool {
-    match operand {
-        Expr::BinaryOp { right, .. } => is_other_operator(right),
-        Expr::Identifier(name) => name.quote_style.is_none() && name.value.ends_with(['>', '@']),
-        _ => false,
     }
 }
 
@@ -184,6 +177,10 @@ impl VisitorMut for Binder<'_> {
 
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
         self.names.push(select.projection.iter().map(item_name).collect());
+        if let ast::GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+            let bound = texts::bind(keys.iter_mut().collect(), self.parameters);
+            bound.map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
+        }
         let items = texts::items_of(select);
         texts::bind(items, self.parameters).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }

@@ -151,7 +151,7 @@ impl Planning {
     /// `None` if the table exists, and the statement is content with that.
     pub async fn plan_write(self) -> Result<Option<Writing>> {
         let restore = |write: SentWrite, tables: &TableServer| {
-            let SentWrite { creates, layout, rows, if_not_exists } = write;
+            let SentWrite { creates, layout, rows, if_not_exists, views } = write;
             let change = match creates {
                 Some(NewTable { definition, replace, keeps_copies }) => {
                     Change::Create { definition, layout: layout.clone(), replace, keeps_copies }
@@ -159,7 +159,7 @@ impl Planning {
                 None => Change::Append(tables.written()?),
             };
             let rows = rows.map(|rows| tables.restore(rows)).transpose()?;
-            Ok(Writing { change, layout, rows, if_not_exists, read: tables.read() })
+            Ok(Writing { change, layout, rows, if_not_exists, read: tables.read(), views })
         };
         self.run(Task::PlanWrite, move |write: Option<_>, tables| {
             write.map(|write| restore(write, tables)).transpose()
@@ -225,6 +225,7 @@ impl Planning {
             self.tables.clone(),
             &self.inputs.viewer.identity,
         );
+        conversation.tables.promised_views = self.snapshot.as_ref().map(|it| it.views());
         conversation.tables.listings.clone_from(&self.listings);
         Conversation { planning: Some(self), ..conversation }
     }

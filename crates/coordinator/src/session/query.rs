@@ -2,6 +2,7 @@
 //! the history before it is planned, so one that fails or is cancelled there has a row too.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -16,6 +17,11 @@ use super::statement::Place;
 use super::{Answer, ArrowNumeric, Parameter, Session, Statement};
 
 pub const PLAN_COLUMN: &str = "QUERY PLAN";
+
+tokio::task_local! {
+    /// Replaces the client's application in the history, for a query that the client did not send.
+    pub(super) static APPLICATION: &'static str;
+}
 
 impl Session {
     /// The history shows it under `text`.
@@ -118,10 +124,12 @@ impl Session {
         parameters: Vec<Parameter>,
         recoverable: bool,
     ) -> Result<(SchemaRef, Source, Option<Record>)> {
-        if recoverable && statement.place() == Some(Place::Cluster) {
+        let is_tied = !self.tries_others || self.in_transaction();
+        if recoverable && !is_tied && statement.place() == Some(Place::Cluster) {
             self.engine.peers.check_fitness()?;
         }
         let record = self.record(statement, text, recoverable).await?;
+        record.iter().for_each(|it| it.owned.is_tied.store(is_tied, Relaxed));
         let (request, late) =
             (self.request_for_client(statement, parameters), LateRecord::default());
         let starting = async {
@@ -150,11 +158,16 @@ impl Session {
         if statement.place() != Some(Place::Cluster) {
             return Ok(None);
         }
-        self.begin_record(text, recoverable).await.map(Some)
+        let record = self.begin_record(text, recoverable).await?;
+        if !recoverable {
+            self.engine.catalog().note_read(record.owned.term);
+        }
+        Ok(Some(record))
     }
 
     pub(super) async fn begin_record(&self, text: &str, recoverable: bool) -> Result<Record> {
-        let application = self.variables.application_name();
+        let application =
+            APPLICATION.try_with(|it| *it).unwrap_or(self.variables.application_name());
         let record =
             Record::begin(&self.engine, application, &self.identity, text, recoverable).await?;
         self.latest_query.set(record.id);
@@ -193,7 +206,6 @@ impl Session {
             cursors: self.cursors.keys().cloned().collect(),
             times: self.start_times(),
             shows_zeros,
-            promised_views: self.snapshot().map(|snapshot| snapshot.views()),
             assignments: Arc::default(),
         };
         Planning {

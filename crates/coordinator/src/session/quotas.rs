@@ -105,6 +105,13 @@ pub struct Charge {
     amounts: Amounts,
 }
 
+/// For values whose size shows only as they are made. Those of a small message are free.
+pub struct GrowingCharge {
+    charge: Charge,
+    limits: UserLimits,
+    uncharged: usize,
+}
+
 impl Quotas {
     pub fn new(driver: Driver) -> Self {
         let (settings, accounts, elsewhere) = Default::default();
@@ -251,6 +258,23 @@ impl Account {
         }
         *held = *held + amounts;
         Ok(Charge { account: self.clone(), amounts })
+    }
+}
+
+impl GrowingCharge {
+    pub fn new(account: Arc<Account>, limits: UserLimits) -> Self {
+        Self { charge: Charge { account, amounts: Amounts::default() }, limits, uncharged: 0 }
+    }
+
+    pub fn grow(&mut self, bytes: usize) -> Result<()> {
+        self.uncharged += bytes;
+        if self.uncharged > SMALL_MESSAGE_BYTES {
+            let more = Amounts { bytes: self.uncharged as u64, ..Amounts::default() };
+            let mut more = self.charge.account.charge(more, &self.limits)?;
+            self.charge.amounts = self.charge.amounts + std::mem::take(&mut more.amounts);
+            self.uncharged = 0;
+        }
+        Ok(())
     }
 }
 

@@ -42,8 +42,10 @@ pub struct Request {
     pub viewer: Viewer,
     /// What was pinned last: a query, and those of its views.
     pub pinned: Vec<Parsed>,
+    /// The names of those views.
+    views: Vec<String>,
     /// The types of the columns that its rows are stored in, if it is an `INSERT`.
-    stored_in: Vec<DataType>,
+    stored_in: Vec<parameters::StoredColumn>,
     /// What to tell the client of each parameter, if any had no type.
     inferred: Vec<Result<DataType>>,
     purpose: Purpose,
@@ -80,9 +82,9 @@ impl Request {
         parameters: Vec<Parameter>,
         viewer: Viewer,
     ) -> Self {
-        let (pinned, stored_in, inferred) = Default::default();
+        let (pinned, views, stored_in, inferred) = Default::default();
         let purpose = Purpose::Running;
-        Self { host, statement, parameters, viewer, pinned, stored_in, inferred, purpose }
+        Self { host, statement, parameters, viewer, pinned, views, stored_in, inferred, purpose }
     }
 
     /// The types of its parameters, whose values are NULL, and of its columns.
@@ -123,12 +125,12 @@ impl Request {
         let mut pinned = self.pin().await?;
         let reads = pinned.views.reads(&pinned.state, &mut pinned.query).await?;
         // The types in a view's plan are provisional.
-        let stored = self.host.tables.views()?;
         let reads = reads.into_iter().map(|(name, schema)| {
-            let columns = views::columns_of(stored.get(&name).map_or(&schema, |it| &it.schema));
-            (name, columns)
+            let stored = self.host.tables.view(&name)?;
+            Ok((name, views::columns_of(stored.as_ref().map_or(&schema, |it| &it.schema))))
         });
-        Ok((self.plan(pinned).await?.schema, reads.collect()))
+        let reads = reads.collect::<Result<_>>()?;
+        Ok((self.plan(pinned).await?.schema, reads))
     }
 
     /// Sends its rows to the coordinator, as fast as that takes them.
@@ -227,9 +229,6 @@ impl Request {
         // Rights, views and tables must be of one moment. Grants go by name, and pinning takes time.
         let state = loop {
             let state = self.pin_tables(&mut resolved)?;
-            if self.viewer.identity.admin && resolved.views.queries().next().is_none() {
-                break state;
-            }
             let Some(tables_are_current) = self.host.tables.look_again()? else { break state };
             let before = std::mem::replace(&mut resolved, self.resolve(written.clone())?);
             if tables_are_current && before.views == resolved.views {
@@ -268,11 +267,9 @@ impl Request {
         if !self.viewer.variables.finds_public() {
             access::check_qualified(&query)?;
         }
-        if let Some(promised) = &self.viewer.promised_views {
-            transaction::check_views(&query, promised, &*tables.views()?)?;
-        }
+        transaction::check_views(&query, tables)?;
         let mut views =
-            views::used_by(&mut query, &*tables.views()?, &users, &self.viewer.identity)?;
+            views::used_by(&mut query, &|name| tables.view(name), &users, &self.viewer.identity)?;
         let mut named = pg_catalog::Named::default();
         if self.is_for_workers() {
             pg_catalog::fold_settings(&mut query);
@@ -292,6 +289,7 @@ impl Request {
             if is_hidden { &mut hidden } else { &mut open }.push(as_statement(view.clone()));
         }
         let (tables, shown) = (&self.host.tables, open.len());
+        self.views = views.names();
         self.pinned = open.into_iter().chain(hidden).collect();
         // An error is shown only if the tables that are not hidden have it by themselves.
         tables.state_for(&self.pinned).map_err(|error| match self.pinned.split_at(shown) {

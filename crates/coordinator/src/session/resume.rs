@@ -37,7 +37,7 @@ impl Session {
     /// Its time runs from when it was submitted, and it counts as a cursor here. If an earlier answer
     /// to it `is_counted` still, the limit on those does not refuse it.
     pub async fn resume(&self, query: QueryId, from: Bookmark, is_counted: bool) -> Result<Answer> {
-        self.interrupt.guard(self.engine.storage.await_catalog()).await?;
+        self.interrupt.guard(self.engine.storage.await_proof()).await?;
         let mut limits = self.engine.quotas.limits(&self.identity.name);
         if is_counted {
             limits.cursors = u64::MAX;
@@ -46,7 +46,7 @@ impl Session {
         let (engine, user) = (self.engine.clone(), self.identity.clone());
         let resuming = self.engine.threads.finish(async move {
             let found = engine.catalog().query(query)?.filter(|it| user.is(&it.user));
-            let found = found.ok_or_else(|| unknown(query))?;
+            let found = found.ok_or_else(|| forgotten(query))?;
             if found.finished_at.is_some() {
                 return ending(&found, from.rows).map(|()| None);
             }
@@ -161,6 +161,14 @@ fn ending(ended: &QueryRecord, from: Rows) -> Result<()> {
             Err(Error::new(state, ended.error.clone().unwrap_or_default()))
         }
     }
+}
+
+/// A client has its ticket from a coordinator, so the catalog has lost the query. Another user's query
+/// gets the same answer.
+fn forgotten(query: QueryId) -> Error {
+    Error { state: SqlState::SERIALIZATION_FAILURE, ..unknown(query) }
+        .with_detail("The catalog may have lost it, as in a failover to a standby that lagged.")
+        .with_hint("Run the query again.")
 }
 
 fn unverified() -> Error {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use datafusion::sql::sqlparser::tokenizer::Token;
-use pivotwell_protocol::Result;
+use pivotwell_protocol::{Error, Result, SqlState};
 
 /// One statement, or a part of one, without the semicolon after it.
 pub struct Piece<'a> {
@@ -68,19 +68,30 @@ pub fn split(sql: &str) -> Result<Vec<Piece<'_>>> {
 }
 
 /// Writes each `?` as `$1`, `$2` and so on. Text that cannot be read is left for the parser.
-pub fn number_placeholders(sql: &str) -> String {
+pub fn number_placeholders(sql: &str) -> Result<String> {
     let tokens = sql.contains('?').then(|| pivotwell_dialect::tokenize(sql).ok()).flatten();
     let is_mark = |token: &Token| matches!(token, Token::Placeholder(name) if name == "?");
     let marks = tokens.iter().flatten().filter(|it| is_mark(&it.token));
     let mut marks = marks.map(|it| it.span.start.column).zip(1..).peekable();
+    let is_numbered = |it: &Token| matches!(it, Token::Placeholder(name) if name.starts_with('$'));
+    if marks.peek().is_some() && tokens.iter().flatten().any(|it| is_numbered(&it.token)) {
+        let message = "a statement cannot have both ? and numbered parameters";
+        return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+    }
+    // Without a space, `LIMIT$1` would be one name.
+    let is_of_word = |it: char| it.is_alphanumeric() || it == '_' || it == '$';
     let mut numbered = String::with_capacity(sql.len());
-    for (character, column) in sql.chars().zip(1..) {
+    for ((byte, character), column) in sql.char_indices().zip(1..) {
         match marks.next_if(|(at, _)| *at == column) {
-            Some((_, number)) => numbered += &format!("${number}"),
+            Some((_, number)) => {
+                numbered.extend(numbered.ends_with(is_of_word).then_some(' '));
+                numbered += &format!("${number}");
+                numbered.extend(sql[byte + 1..].starts_with(is_of_word).then_some(' '));
+            }
             None => numbered.push(character),
         }
     }
-    numbered
+    Ok(numbered)
 }
 
 #[cfg(test)]
@@ -98,6 +109,9 @@ mod tests {
 
     #[test]
     fn only_a_bare_question_mark_is_a_placeholder() {
-        assert_eq!(number_placeholders("SELECT 'é?',\n?, ? -- ?"), "SELECT 'é?',\n$1, $2 -- ?");
+        assert_eq!(
+            number_placeholders("SELECT 'é?',\n?, ? -- ?").unwrap(),
+            "SELECT 'é?',\n$1, $2 -- ?"
+        );
     }
 }

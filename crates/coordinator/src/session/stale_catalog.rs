@@ -8,21 +8,52 @@ use pivotwell_dialect::to_error;
 use pivotwell_protocol::{Error, Result};
 
 use super::statement::{Command, Place};
-use super::{Session, Statement};
+use super::{Session, Statement, pg_catalog};
 use crate::storage::Proof;
 
 /// The system tables that show the nodes as they are now.
 const OF_THE_NODES: [&str; 2] = ["system.workers", "system.coordinators"];
+/// The functions of `pg_catalog` that know nothing of tables, views or users.
+const OF_THE_SESSION: [&str; 17] = [
+    "current_user",
+    "current_role",
+    "session_user",
+    "user",
+    "current_catalog",
+    "current_database",
+    "current_schema",
+    "current_schemas",
+    "version",
+    "current_setting",
+    pg_catalog::SET_CONFIG,
+    "pg_backend_pid",
+    "pg_cancel_backend",
+    "pg_terminate_backend",
+    "pg_advisory_unlock_all",
+    "pg_is_in_recovery",
+    "pg_client_encoding",
+];
 
 impl Session {
     /// Fails if `statement` would rest on a catalog that is not known to be current. `None` if it
     /// rests on none.
     pub(super) async fn await_catalog(&self, statement: &Statement) -> Result<Option<Proof>> {
         let storage = &self.engine.storage;
-        match !storage.believes_catalog() && self.is_exempt(statement).await? {
-            true => Ok(None),
-            false => self.interrupt.guard(storage.await_proof()).await.map(Some),
+        let may_wait = !storage.believes_catalog() || storage.renews_proofs();
+        if may_wait && self.is_exempt(statement).await? {
+            return Ok(None);
         }
+        let proof = self.interrupt.guard(storage.await_proof()).await?;
+        self.upgrade_recovered_views().await.map(|()| Some(proof))
+    }
+
+    pub(super) async fn upgrade_recovered_views(&self) -> Result<()> {
+        if self.engine.view_upgrades.is_due(self.engine.catalog()) {
+            let engine = self.engine.clone();
+            self.off_thread(async move { engine.view_upgrades.make(engine.catalog()).await })
+                .await?;
+        }
+        Ok(())
     }
 
     /// For after `statement` has read the catalog, and before its client hears the outcome.
@@ -66,7 +97,10 @@ fn takes_nothing_from(catalog: &Catalog, statement: &Statement) -> Result<bool> 
         Some(Place::Coordinator) => {
             let (named, _) =
                 resolve_table_references(&statement.syntax()?, true).map_err(to_error)?;
+            let mut called = pg_catalog::Named::default();
+            pg_catalog::rewrite(&mut *statement.query()?, &mut called);
             named.iter().all(|name| OF_THE_NODES.contains(&&*name.to_string()))
+                && (is_empty || called.function_names().all(|it| OF_THE_SESSION.contains(&it)))
         }
         Some(Place::Cluster) => is_empty,
         None => {

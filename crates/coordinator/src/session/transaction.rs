@@ -8,6 +8,7 @@
 //! rolled back, whole or to a savepoint.
 
 mod commit;
+mod drivers;
 mod modes;
 mod remaking;
 mod snapshot;
@@ -24,7 +25,9 @@ use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_sql::tables::Tables;
 use pivotwell_sql::tables::remote::Listings;
 use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
 
+pub use self::drivers::Aside;
 pub use self::modes::{Control, Isolation, Modes};
 pub use self::snapshot::{Snapshot, check_views};
 use self::uncommitted::UncommittedWrites;
@@ -50,8 +53,8 @@ pub struct Transaction {
     failed: Arc<AtomicBool>,
     /// It stands for a block that has ended with an earlier session.
     is_lost: bool,
-    /// See [`Session::leave_block_to_driver`].
-    is_lenient: bool,
+    /// The id by which a driver knows the block. See [`Session::begin_for_driver`].
+    drivers_id: Option<u64>,
     /// Whatever ends it begins the next.
     is_chained: bool,
     /// What the variables become when it commits.
@@ -95,12 +98,16 @@ struct Savepoint {
     /// See [`Session::savepoints_made`].
     number: u64,
     mark: Mark,
+    /// Cancelled by a rollback to it, or to one before it.
+    undone: CancellationToken,
     _charge: Charge,
 }
 
 /// An answer's tie to the transaction in which it began.
 pub struct Origin {
     failed: Arc<AtomicBool>,
+    /// That of the last savepoint before it.
+    undone: Option<CancellationToken>,
     /// The query may read their files after the transaction has ended.
     _writes: Vec<Arc<Write>>,
 }
@@ -130,17 +137,20 @@ pub enum Remains {
 }
 
 impl Remains {
-    pub fn lost(self) -> Self {
-        match self {
-            Self::Whole { is_lenient, .. } => Self::Lost { is_chained: is_lenient },
-            lost => lost,
-        }
+    pub fn lost(&self) -> Self {
+        Self::Lost { is_chained: self.is_drivers() }
+    }
+
+    pub fn is_drivers(&self) -> bool {
+        matches!(self, Self::Whole { is_lenient: true, .. } | Self::Lost { is_chained: true })
     }
 }
 
 impl Origin {
     pub fn fail(&self) {
-        self.failed.store(true, Relaxed);
+        if !self.undone.as_ref().is_some_and(CancellationToken::is_cancelled) {
+            self.failed.store(true, Relaxed);
+        }
     }
 }
 
@@ -173,6 +183,11 @@ impl Statement {
     /// Whether it changes something that a rollback would restore.
     pub fn is_transactional_write(&self) -> bool {
         self.command.writes() && self.command.is_undone_by_rollback()
+    }
+
+    /// Whether it changes tables, statistics, users or files, at once or with its transaction.
+    pub fn makes_changes(&self) -> bool {
+        !self.command.is_for_everyone()
     }
 
     pub fn is_commit(&self) -> bool {
@@ -234,20 +249,6 @@ impl Session {
         self.note_state();
     }
 
-    /// For a block that a driver has opened unasked. While it has no changes, an error bars only
-    /// changes from it, and not the user's next query. The driver does not notice if the user ends
-    /// it in SQL, so another block then takes its place.
-    pub fn leave_block_to_driver(&mut self) {
-        if let Some(block) = &mut self.transaction {
-            (block.is_lenient, block.is_chained) = (true, true);
-        }
-    }
-
-    /// See [`Self::leave_block_to_driver`].
-    pub fn is_in_drivers_block(&self) -> bool {
-        self.block().is_some_and(|it| it.is_lenient)
-    }
-
     /// Rolls back the open transaction, and begins no other.
     pub async fn abandon_transaction(&mut self) {
         self.end_transaction(false).await;
@@ -264,29 +265,8 @@ impl Session {
         }
     }
 
-    /// The driver itself is about to end its block.
-    pub fn unchain(&mut self) {
-        if let Some(block) = &mut self.transaction {
-            block.is_chained = false;
-        }
-    }
-
-    /// A driver whose commit or rollback has failed begins no other block, and does not know that its
-    /// statements would commit one by one. So a failed block stays until it asks for a new one.
-    pub fn bar_driver(&mut self) {
-        self.begin(self.variables.modes());
-        if let Some(block) = &mut self.transaction {
-            block.failed.store(true, Relaxed);
-            (block.is_lost, block.is_chained) = (true, false);
-        }
-    }
-
-    pub fn is_barred(&self) -> bool {
-        self.block().is_some_and(|it| it.is_lost && !it.is_chained)
-    }
-
     fn has_nothing_to_protect(&self) -> bool {
-        self.block().is_some_and(|it| it.is_lenient) && !self.has_uncommitted_changes()
+        self.drivers_block().is_some() && !self.has_uncommitted_changes()
     }
 
     /// Fails unless `statement` may run now. `None` stands for one that has begun already.
@@ -318,25 +298,25 @@ impl Session {
             let changed = after.all().zip(before.all()).filter(|(now, then)| now != then);
             settings.extend(changed.map(|((name, value), _)| (name.to_owned(), value, local)));
         }
-        let Transaction { has_read, is_lenient, .. } = *block;
+        let (has_read, is_lenient) = (block.has_read, block.drivers_id.is_some());
         let (began, has_failed) = (block.times.transaction, self.has_failed());
         Some(Remains::Whole { began, settings, has_read, has_failed, is_lenient })
     }
 
-    /// For a client that was in a block when its last session ended.
-    pub fn take_over(&mut self, remains: Remains) -> Result<()> {
+    /// For a client that was in a block when its last session ended. A driver knows it by `id`.
+    pub fn take_over(&mut self, id: u64, remains: Remains) -> Result<()> {
         self.begin(self.variables.modes());
         let block = self.block_for("a pass")?;
-        let Remains::Whole { began, settings, has_read, has_failed, is_lenient } = remains else {
+        (block.drivers_id, block.is_chained) =
+            (remains.is_drivers().then_some(id), remains.is_drivers());
+        let Remains::Whole { began, settings, has_read, has_failed, .. } = remains else {
             block.failed.store(true, Relaxed);
-            (block.is_lost, block.is_chained) =
-                (true, remains == Remains::Lost { is_chained: true });
+            block.is_lost = true;
             self.loss = Some(lost_transaction());
             return Ok(());
         };
         block.failed.store(has_failed, Relaxed);
         block.times.transaction = began;
-        (block.is_lenient, block.is_chained) = (is_lenient, is_lenient);
         for (name, value, local) in settings {
             self.set(&name, Some(value), local)?;
         }
@@ -345,11 +325,17 @@ impl Session {
 
     /// The next statement fails with `error`, and does not run.
     pub fn tell_of_loss(&mut self, error: Error) {
-        self.loss.get_or_insert(error);
+        (self.loss, self.may_lack_block) = (Some(error), !self.in_transaction());
     }
 
-    pub fn has_yet_to_tell_of(&self, loss: &Error) -> bool {
-        self.loss.as_ref() == Some(loss)
+    /// For when the client has been told of its loss otherwise, or need not be.
+    pub fn dismiss_loss_if(&mut self, is_told: impl FnOnce(&Error) -> bool) {
+        self.loss.take_if(|it| is_told(it));
+    }
+
+    /// Whether the client has yet to be told that it has lost more than a transaction.
+    pub fn has_lost_settings(&self) -> bool {
+        self.loss.as_ref().is_some_and(|it| *it != lost_transaction())
     }
 
     /// What the variables are if nothing more commits.
@@ -367,8 +353,11 @@ impl Session {
     }
 
     pub(super) fn origin(&self) -> Option<Origin> {
-        let origin =
-            |it: &Transaction| Origin { failed: it.failed.clone(), _writes: it.writes.clone() };
+        let origin = |it: &Transaction| Origin {
+            failed: it.failed.clone(),
+            undone: it.savepoints.last().map(|last| last.undone.clone()),
+            _writes: it.writes.clone(),
+        };
         self.transaction.as_ref().map(origin)
     }
 
@@ -599,7 +588,7 @@ impl Session {
                 uncommitted: UncommittedWrites::new(self.engine.clone()),
                 failed: Arc::default(),
                 is_lost: false,
-                is_lenient: false,
+                drivers_id: None,
                 is_chained: false,
                 on_commit: self.variables.clone(),
                 start: self.mark(),
@@ -614,6 +603,7 @@ impl Session {
 
     /// What an implicit transaction has done so far becomes a part of the block.
     fn begin(&mut self, modes: Modes) {
+        self.may_lack_block = false;
         self.begin_implicitly();
         if let Some(transaction) = self.transaction.as_mut().filter(|it| it.kind != Kind::Block) {
             transaction.kind = Kind::Block;
@@ -627,16 +617,19 @@ impl Session {
         if chain && !self.in_transaction() {
             return Err(no_transaction("AND CHAIN"));
         }
+        if std::mem::take(&mut self.may_lack_block) && commit {
+            return Err(lost_transaction());
+        }
         let commits = commit && (!self.has_failed() || self.has_nothing_to_protect());
-        let (modes, is_drivers) =
-            (self.variables.modes(), self.block().is_some_and(|it| it.is_chained));
+        let modes = self.variables.modes();
+        let drivers_id = self.block().filter(|it| it.is_chained).and_then(|it| it.drivers_id);
         let outcome = if commits { self.commit().await } else { Ok(()) };
         self.end_transaction(false).await;
-        if chain && outcome.is_ok() || is_drivers {
+        if chain && outcome.is_ok() || drivers_id.is_some() {
             self.begin(if chain { modes } else { self.variables.modes() });
         }
-        if is_drivers {
-            self.leave_block_to_driver();
+        if let Some(id) = drivers_id {
+            self.begin_for_driver(id);
         }
         outcome.map(|()| if commits { "COMMIT" } else { "ROLLBACK" })
     }
@@ -683,7 +676,8 @@ impl Session {
             let message = format!("a transaction has at most {MOST_SAVEPOINTS} savepoints");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        transaction.savepoints.push(Savepoint { name, number, mark, _charge });
+        let undone = undone_with(&transaction.savepoints);
+        transaction.savepoints.push(Savepoint { name, number, mark, undone, _charge });
         Ok(())
     }
 
@@ -691,6 +685,8 @@ impl Session {
     async fn roll_back_to(&mut self, name: &str) -> Result<u64> {
         let (transaction, at) = self.find_savepoint("ROLLBACK TO SAVEPOINT", name)?;
         transaction.savepoints.truncate(at + 1);
+        let afresh = undone_with(&transaction.savepoints[..at]);
+        std::mem::replace(&mut transaction.savepoints[at].undone, afresh).cancel();
         let Savepoint { number, ref mark, .. } = transaction.savepoints[at];
         let mark = mark.clone();
         transaction.tables.roll_back_to(mark.edits)?;
@@ -742,6 +738,11 @@ impl Transaction {
         let message = format!("transaction {what} must be set before any query");
         Err(Error::new(SqlState::ACTIVE_TRANSACTION, message))
     }
+}
+
+/// For a savepoint that follows the `earlier` ones.
+fn undone_with(earlier: &[Savepoint]) -> CancellationToken {
+    earlier.last().map_or_else(CancellationToken::new, |it| it.undone.child_token())
 }
 
 fn aborted() -> Error {

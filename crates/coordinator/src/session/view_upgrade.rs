@@ -1,23 +1,56 @@
-//! Brings the views of earlier versions up to date, when a coordinator starts.
+//! Brings the views of earlier versions up to date, when a coordinator starts and after a recovery.
 //!
 //! Those versions did not record which columns a view's tables had, and held a view to the names that
 //! they gave its columns. Some expressions are named otherwise by now. So such a view is held to
 //! the columns that its tables have at the upgrade, and to its own columns by position.
+//!
+//! Later versions still named a few items otherwise, and nested the joins after a natural one. Their
+//! views get PostgreSQL's rows, under the names and with the types that they had.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::TableReference;
 use datafusion::datasource::empty::EmptyTable;
-use datafusion::sql::sqlparser::ast::{SelectItem, SetExpr};
+use datafusion::sql::sqlparser::ast::{Query, SelectItem, SetExpr, TableFactor};
 use itertools::Itertools;
 use pivotwell_catalog::{Catalog, Reads, View};
 use pivotwell_dialect::{self as dialect, quote_identifier};
 use pivotwell_formats::scan::Rules;
 use pivotwell_protocol::{Error, Result};
 
-use super::Statement;
 use super::views::columns_of;
+use super::{Statement, pg_catalog};
+
+/// Begins the stored query of a view that is written for this version's names and groupings.
+pub(super) const UP_TO_DATE: &str = "/* dialect 2 */ ";
+
+/// A recovery, by any coordinator and however its statement ends, may bring back views as an earlier
+/// version stored them. No statement reads them before they are upgraded.
+#[derive(Default)]
+pub(super) struct ViewUpgrades {
+    /// How often the catalog had been recovered before the last upgrade.
+    recoveries: AtomicU64,
+    one_at_a_time: tokio::sync::Mutex<()>,
+}
+
+impl ViewUpgrades {
+    pub fn is_due(&self, catalog: &Catalog) -> bool {
+        self.recoveries.load(SeqCst) != catalog.recoveries()
+    }
+
+    pub async fn make(&self, catalog: &Catalog) -> Result<()> {
+        let _turn = self.one_at_a_time.lock().await;
+        if self.is_due(catalog) {
+            let recoveries = catalog.recoveries();
+            upgrade_views(catalog).await?;
+            catalog.refresh()?;
+            self.recoveries.store(recoveries, SeqCst);
+        }
+        Ok(())
+    }
+}
 
 pub async fn upgrade_views(catalog: &Catalog) -> Result<()> {
     let views = catalog.views()?;
@@ -25,15 +58,17 @@ pub async fn upgrade_views(catalog: &Catalog) -> Result<()> {
         Some(table) => Some(Rules::left_out(&table.definition.schema)),
         None => views.get(name).map(|view| view.schema.clone()),
     };
+    let relations_of = |sql: &str| {
+        let names = dialect::relations_of_view(sql).unwrap_or_default().into_iter().unique();
+        Vec::from_iter(names.filter_map(|it| Some((schema_of(&it)?, it))))
+    };
     for view in views.values() {
         let is_held_by_name = is_held_by_names_of_then(view);
-        if !(is_held_by_name || view.reads.is_empty()) {
+        let is_first_upgrade = is_held_by_name || view.reads.is_empty();
+        let is_read_otherwise = !view.query.starts_with(UP_TO_DATE);
+        if !(is_first_upgrade || is_read_otherwise) {
             continue;
         }
-        let relations_of = |sql: &str| {
-            let names = dialect::relations_of_view(sql).unwrap_or_default().into_iter().unique();
-            Vec::from_iter(names.filter_map(|it| Some((schema_of(&it)?, it))))
-        };
         let written = relations_of(&view.query);
         let is_in_catalog = |name: &str| {
             schema_of(&name.into()).is_some()
@@ -41,7 +76,9 @@ pub async fn upgrade_views(catalog: &Catalog) -> Result<()> {
         };
         let names = dialect::relations_of_view(&view.query).unwrap_or_default();
         let lacks_a_relation = names.iter().any(|it| schema_of(it).is_none());
-        let lowered = |sql: &String| match is_of_earlier_version(view) || lacks_a_relation {
+        let lowered = |sql: &String| match is_first_upgrade
+            && (is_of_earlier_version(view) || lacks_a_relation)
+        {
             true => dialect::with_names_lowered(sql, is_in_catalog),
             false => sql.clone(),
         };
@@ -53,14 +90,76 @@ pub async fn upgrade_views(catalog: &Catalog) -> Result<()> {
             }
             false => view.reads.clone(),
         };
-        if is_held_by_name {
-            query = held_by_position(view, &definition, relations, &reads).await.unwrap_or(query);
+        let held = match is_held_by_name {
+            true => held_by_position(view, &definition, relations.clone(), &reads).await,
+            false => None,
+        };
+        let is_matched = held.is_some();
+        query = held.unwrap_or(query);
+        let mut respelled = with_names_and_types_kept(&query, &reads).filter(|_| is_read_otherwise);
+        if is_read_otherwise && !is_matched {
+            let sql = respelled.as_ref().unwrap_or(&query);
+            respelled = held_past_natural_joins(view, sql, relations, &reads).await.or(respelled);
         }
+        query = respelled.map_or(query, |sql| format!("{UP_TO_DATE}{sql}"));
         if reads != view.reads || query != view.query {
             catalog.record_reads(view, &query, &reads)?;
         }
     }
     Ok(())
+}
+
+fn parse(sql: &str) -> Option<Box<Query>> {
+    Statement::parse_all(sql).ok()?.pop()?.query().ok()
+}
+
+/// `None` if it needs no change.
+fn with_names_and_types_kept(sql: &str, reads: &Reads) -> Option<String> {
+    let is_public =
+        |name: &str| reads.contains_key(name) && !pg_catalog::has(&TableReference::bare(name));
+    let written = parse(sql)?;
+    let mut kept = written.clone();
+    dialect::keep_names_and_types(&mut kept, &is_public);
+    (kept != written).then(|| kept.to_string())
+}
+
+/// A `*` over a natural join and later ones has its columns in another order now, and may have one twice
+/// that was merged. Each of the view's names goes to the first column that is called as its own was.
+/// `None` if nothing has moved.
+async fn held_past_natural_joins(
+    view: &View,
+    sql: &str,
+    relations: Vec<(SchemaRef, String)>,
+    reads: &Reads,
+) -> Option<String> {
+    let from = parse(sql)?.body.as_select()?.from.first()?.relation.clone();
+    let TableFactor::Derived { subquery, alias: Some(alias), .. } = from else { return None };
+    let mut nested = subquery.clone();
+    dialect::nest_after_natural_joins(&mut nested);
+    if nested == subquery {
+        return None;
+    }
+    let then = names_of(nested.to_string(), relations.clone(), reads).await?;
+    let now = names_of(subquery.to_string(), relations, reads).await.filter(|now| *now != then)?;
+    let mut given = vec![None; now.len()];
+    for (was_at, name) in then.iter().enumerate() {
+        let at = (0..now.len()).find(|&at| now[at] == *name && given[at].is_none())?;
+        let listed = alias.columns.get(was_at).map(|it| dialect::folded(&it.name));
+        given[at] = listed.or_else(|| Some(name.clone()));
+    }
+    Some(held_to(view, &subquery.to_string(), &all_named(given)))
+}
+
+/// The view's own columns, from among those of `definition` under these `names`.
+fn held_to(view: &View, definition: &str, names: &[String]) -> String {
+    let own = view.schema.fields().iter().map(|it| quote_identifier(it.name())).join(", ");
+    let names = names.iter().map(|name| quote_identifier(name)).join(", ");
+    format!("SELECT {own} FROM ({definition}) AS __view ({names})")
+}
+
+fn all_named(given: Vec<Option<String>>) -> Vec<String> {
+    let named = |(at, name): (usize, Option<_>)| name.unwrap_or_else(|| format!("__added {at}"));
+    given.into_iter().enumerate().map(named).collect()
 }
 
 /// Only those do not say in which time zone they were written.
@@ -81,12 +180,10 @@ async fn held_by_position(
     reads: &Reads,
 ) -> Option<String> {
     let own = Vec::from_iter(view.schema.fields().iter().map(|it| it.name().clone()));
-    let query = Statement::parse_all(definition).ok()?.pop()?.query().ok()?;
+    let query = parse(definition)?;
     let names = match listed_columns(&query.body) {
         Some((before, after)) if !dialect::relations_of_view(definition).ok()?.is_empty() => {
-            // In a task of its own, so that a panic costs one view its upgrade and not the start.
-            let planning = tokio::spawn(names_now(definition.to_owned(), relations, reads.clone()));
-            let now = planning.await.ok()?.ok()?;
+            let now = names_of(definition.to_owned(), relations, reads).await?;
             let may_be_added = |at: usize| {
                 (before..now.len().saturating_sub(after)).contains(&at)
                     && reads.values().flatten().any(|(column, _)| *column == now[at])
@@ -95,8 +192,7 @@ async fn held_by_position(
         }
         _ => own.clone(),
     };
-    let list = |names: &[String]| names.iter().map(|name| quote_identifier(name)).join(", ");
-    Some(format!("SELECT {} FROM ({definition}) AS __view ({})", list(&own), list(&names)))
+    Some(held_to(view, definition, &names))
 }
 
 /// How many columns it lists before its first `*`, and after its last. `None` if it has no `*`.
@@ -113,6 +209,15 @@ fn listed_columns(body: &SetExpr) -> Option<(usize, usize)> {
         SetExpr::SetOperation { left, .. } => listed_columns(left),
         _ => Some((0, 0)),
     }
+}
+
+/// [`names_now`] in a task of its own, so that a panic costs one view its upgrade and not the start.
+async fn names_of(
+    definition: String,
+    relations: Vec<(SchemaRef, String)>,
+    reads: &Reads,
+) -> Option<Vec<String>> {
+    tokio::spawn(names_now(definition, relations, reads.clone())).await.ok()?.ok()
 }
 
 /// What this version calls the columns of `definition`, over the columns that it `reads`.
@@ -164,8 +269,7 @@ fn matched(
         return None;
     }
     computed.into_iter().zip(renamed).for_each(|(at, name)| given[at] = Some(name.clone()));
-    let named = |(at, name): (usize, Option<_>)| name.unwrap_or_else(|| format!("__added {at}"));
-    Some(given.into_iter().enumerate().map(named).collect())
+    Some(all_named(given))
 }
 
 #[cfg(test)]

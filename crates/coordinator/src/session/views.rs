@@ -5,7 +5,7 @@
 //! checked on the names that a statement itself has, so a view reads with its owner's rights.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::TableReference;
@@ -20,12 +20,13 @@ use pivotwell_dialect::{
     self as dialect, Definition, Relations, SCHEMA, StoredView, UsedViews, folded, quote_identifier,
 };
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
-use pivotwell_sql::tables::remote::{Outline, RemoteTables};
+use pivotwell_sql::tables::remote::{Outline, RemoteTables, ViewOutline};
 use serde::{Deserialize, Serialize};
 
 use super::script::Piece;
 use super::statement::{Command, is_system_table};
 use super::utility::{query_after, syntax};
+use super::view_upgrade::UP_TO_DATE;
 use super::{Session, Statement, pg_catalog};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -132,20 +133,27 @@ fn is_public(schema: Option<&str>) -> bool {
     schema.is_none_or(|schema| schema == SCHEMA)
 }
 
+/// The view of a name, if there is one.
+type FindView<'a> = &'a dyn Fn(&str) -> Result<Option<Arc<View>>>;
+
 /// Replaces the catalog's views, and these, by stand-ins.
 pub fn used_by(
     query: &mut Query,
-    views: &Views,
+    views: FindView,
     users: &Users,
     reader: &Identity,
 ) -> Result<UsedViews> {
-    UsedViews::of(query, &Namespace { views, users, reader })
+    let namespace = Namespace { views, users, reader, unreadable: OnceLock::new() };
+    let used = UsedViews::of(query, &namespace);
+    namespace.unreadable.into_inner().map_or(used, Err)
 }
 
 struct Namespace<'a> {
-    views: &'a Views,
+    views: FindView<'a>,
     users: &'a Users,
     reader: &'a Identity,
+    /// Of the first view that was asked for, and could not be had or decoded.
+    unreadable: OnceLock<Error>,
 }
 
 impl Relations for Namespace<'_> {
@@ -153,8 +161,10 @@ impl Relations for Namespace<'_> {
         if let Some(query) = pg_catalog::view(schema, name) {
             return Some(Definition::BuiltIn(query));
         }
-        let View { query, schema, reads, .. } =
-            self.views.get(name).filter(|_| is_public(schema))?;
+        let note = |error| self.unreadable.set(error).ok();
+        let view = is_public(schema).then(|| (self.views)(name))?.map_err(note).ok()??;
+        view.check_readable().map_err(note).ok()?;
+        let View { query, schema, reads, .. } = &*view;
         let names = |columns: &[(String, String)]| columns.iter().map(|it| it.0.clone()).collect();
         let reads = reads.iter().map(|(name, columns)| (name.clone(), names(columns))).collect();
         Some(Definition::Stored(StoredView {
@@ -180,11 +190,12 @@ pub fn columns_of(schema: &Schema) -> Vec<(String, String)> {
 /// The columns that `view` has now, given those of all `tables`. They are its first ones, unless a
 /// column below it has another type by now. Then it is planned against empty tables.
 pub async fn current_columns(
-    view: &View,
+    name: &str,
+    view: &ViewOutline,
     tables: &[Outline],
     catalog: &RemoteTables,
 ) -> Result<SchemaRef> {
-    let views = catalog.views()?;
+    let views = catalog.view_outlines()?;
     let (mut below, mut seen, mut read, mut has_changed) =
         (vec![view], HashSet::new(), Vec::new(), false);
     while let Some(view) = below.pop() {
@@ -201,16 +212,15 @@ pub async fn current_columns(
     }
     let planning = async {
         let state = catalog.state_for(&[])?;
-        let public =
-            state.schema_for_ref(TableReference::bare(&*view.name)).map_err(dialect::to_error)?;
+        let public = state.schema_for_ref(TableReference::bare(name)).map_err(dialect::to_error)?;
         for Outline { name, schema, .. } in read {
             let empty = Arc::new(EmptyTable::new(schema.clone()));
             public.register_table(name.clone(), empty).map_err(dialect::to_error)?;
         }
-        let sql = format!("SELECT * FROM {SCHEMA}.{}", quote_identifier(&view.name));
+        let sql = format!("SELECT * FROM {SCHEMA}.{}", quote_identifier(name));
         let mut query = Statement::parse_all(&sql)?.remove(0).query()?;
-        let used =
-            used_by(&mut query, &views, &*catalog.users()?, &Identity::trusted(&view.owner))?;
+        let owner = Identity::trusted(&view.owner);
+        let used = used_by(&mut query, &|name| catalog.view(name), &*catalog.users()?, &owner)?;
         let plan = used.seal(&state).await?.plan(&state, query).await?;
         let plan = dialect::in_time_zone(&state, dialect::optimize(&state, plan)?)?;
         Result::<_>::Ok(plan.schema().inner().clone())
@@ -222,9 +232,9 @@ pub async fn current_columns(
 /// The name of each view, and its [`current_columns`].
 pub async fn describe_all(catalog: &RemoteTables) -> Result<Vec<(String, SentSchema)>> {
     let (tables, mut described) = (catalog.outlines()?, Vec::new());
-    for view in catalog.views()?.values() {
-        let columns = current_columns(view, &tables, catalog).await?;
-        described.push((view.name.clone(), SentSchema(columns)));
+    for (name, view) in catalog.view_outlines()?.iter() {
+        let columns = current_columns(name, view, &tables, catalog).await?;
+        described.push((name.clone(), SentSchema(columns)));
     }
     Ok(described)
 }
@@ -247,9 +257,11 @@ impl Session {
         let (catalog, author) = (self.tables().catalog().clone(), self.identity().clone());
         let creating = self.engine.threads.finish(async move {
             if replace {
-                let mut views = Arc::unwrap_or_clone(catalog.views()?);
-                views.insert(view.name.clone(), view.clone());
-                used_by(&mut *held.query()?, &views, &*catalog.users()?, &author)?;
+                let (others, new) = (catalog.views()?, Arc::new(view.clone()));
+                let find = |name: &str| {
+                    Ok(if name == new.name { Some(&new) } else { others.get(name) }.cloned())
+                };
+                used_by(&mut *held.query()?, &find, &*catalog.users()?, &author)?;
             }
             catalog.create_view(&view, replace)
         });
@@ -295,8 +307,8 @@ impl CreateView {
         let list = names.iter().map(|name| quote_identifier(name)).join(", ");
         let query = &self.query.text;
         Ok(match self.columns.is_empty() {
-            true => format!("SELECT {list} FROM ({query}) AS __view"),
-            false => format!("SELECT * FROM ({query}) AS __view ({list})"),
+            true => format!("{UP_TO_DATE}SELECT {list} FROM ({query}) AS __view"),
+            false => format!("{UP_TO_DATE}SELECT * FROM ({query}) AS __view ({list})"),
         })
     }
 }

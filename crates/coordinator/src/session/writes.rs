@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
-use pivotwell_catalog::{Change, Layout, Table};
+use pivotwell_catalog::{AsOf, Change, Layout, Table};
 use pivotwell_formats::write::written_files;
 use pivotwell_protocol::{Error, Result, Rows, Settings, SqlState, Totals, WrittenFile, Zone};
 use pivotwell_sql::lower::Lowered;
@@ -34,6 +34,8 @@ pub struct Writing {
     pub if_not_exists: bool,
     /// The tables that its query may read.
     pub read: Vec<Arc<Table>>,
+    /// The views that it reads.
+    pub views: Vec<String>,
 }
 
 impl Writing {
@@ -114,11 +116,14 @@ impl Session {
         statement: &Statement,
         plan: impl Fn(&Self) -> BoxFuture<'static, Result<Option<Writing>>>,
     ) -> Result<(Option<&'static str>, Rows, Option<Error>)> {
-        let (writer, catalog) = (self.writer(statement).await?, self.engine.catalog().clone());
-        let (mut revision, mut notice, planning) = (0, None, plan(self));
+        let (writer, catalog) = (self.writer(statement).await?, self.tables().catalog().clone());
+        let (mut as_of, mut notice, planning) = (AsOf::default(), None, plan(self));
         let planned = writer.plan(async {
-            let latest = async move { catalog.refresh().map(|()| catalog.revision()) };
-            revision = writer.engine.threads.run(latest).await?;
+            let latest = async move {
+                catalog.refresh()?;
+                Ok(AsOf { revision: catalog.revision(), views: catalog.views()? })
+            };
+            as_of = writer.engine.threads.run(latest).await?;
             let planned = planning.await?;
             if let Some(Writing { change: change @ Change::Create { replace: true, .. }, .. }) =
                 &planned
@@ -135,7 +140,7 @@ impl Session {
             Ok(Some(Writing { change: Change::Append(table), .. })) => Some(table.clone()),
             _ => None,
         };
-        let Staged { write, repeatable, unrecorded } = writer.run_as_of(revision, planned).await?;
+        let Staged { write, repeatable, unrecorded } = writer.run_as_of(as_of, planned).await?;
         if let Some((write, rows)) = write.as_ref().zip(repeatable) {
             self.keep_recipe(write, rows);
         }
@@ -167,16 +172,16 @@ impl Writer {
 
     /// For a write that rests on nothing that it has read.
     pub async fn run(self, planned: Result<Option<Writing>>) -> Result<Staged> {
-        self.run_as_of(0, planned).await
+        self.run_as_of(AsOf::default(), planned).await
     }
 
-    /// It was `planned` on the tables as of `revision`, or later. If it fails, or planning has, the
+    /// It was `planned` on the tables `as_of` then, or later. If it fails, or planning has, the
     /// history is told.
-    async fn run_as_of(self, revision: u64, planned: Result<Option<Writing>>) -> Result<Staged> {
+    async fn run_as_of(self, as_of: AsOf, planned: Result<Option<Writing>>) -> Result<Staged> {
         let (mut totals, mut repeatable) = (Totals::default(), None);
         let creates = matches!(planned, Ok(Some(Writing { change: Change::Create { .. }, .. })));
         let outcome = match planned {
-            Ok(Some(writing)) => self.write(writing, revision, &mut totals, &mut repeatable).await,
+            Ok(Some(writing)) => self.write(writing, as_of, &mut totals, &mut repeatable).await,
             other => other.map(|_| (Rows(0), None)),
         };
         let rows = outcome.as_ref().map_or(Rows(0), |(rows, _)| *rows);
@@ -193,11 +198,11 @@ impl Writer {
     async fn write(
         &self,
         writing: Writing,
-        revision: u64,
+        as_of: AsOf,
         totals: &mut Totals,
         repeatable: &mut Option<Lowered>,
     ) -> Result<(Rows, Option<Arc<Write>>)> {
-        let Writing { change, layout, rows, if_not_exists, read } = writing;
+        let Writing { change, layout, rows, if_not_exists, read, views } = writing;
         let table = change.definition();
         let beginning = self.engine.storage.begin_write(&table.name, layout.copies);
         let write = self.interrupt.guard(beginning).await?;
@@ -215,7 +220,7 @@ impl Writer {
         let (catalog, schema, added) =
             (self.tables.catalog().clone(), table.schema.clone(), files.clone());
         let grown = move |before: &_| grown(before, &schema, &added);
-        let staging = async move { catalog.write(change, files, grown, (read, revision)) };
+        let staging = async move { catalog.write(change, files, grown, (read, views, as_of)) };
         match self.engine.threads.finish(staging).await {
             Err(error) if if_not_exists && error.state == SqlState::DUPLICATE_TABLE => {
                 Ok((Rows(0), None))

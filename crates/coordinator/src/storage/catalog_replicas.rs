@@ -62,7 +62,12 @@ impl Storage {
 
     pub(super) async fn until_a_quorum_serves(&self) -> Result<()> {
         loop {
-            let set = self.replica_set().await?;
+            // The registry may not show yet that a worker is gone, though `/health` already does.
+            let looking = self.blocking(|storage| {
+                storage.look_at_workers();
+                storage.0.catalog.replica_set()
+            });
+            let set = looking.await?;
             if self.0.disk_registry.borrow().serves_a_quorum(&set) {
                 return Ok(());
             }
@@ -124,6 +129,13 @@ impl Storage {
 
     async fn explain_missing_quorum(&self, error: Error, outcome: &str) -> Error {
         let Ok(set) = self.replica_set().await else { return error.with_detail(outcome) };
+        if let Some(worker) = self.worker_ahead() {
+            let cause = format!("{worker} has a commit that the catalog lacks");
+            return error.with_detail(format!("{outcome} {cause}.")).with_hint(
+                "The database may have failed over, or have a second primary. Point all \
+                 coordinators at the one that has the latest commits.",
+            );
+        }
         let all = set.workers().sorted().dedup().collect_vec();
         let disk_registry = self.0.disk_registry.borrow();
         let away = all
@@ -166,7 +178,7 @@ impl Storage {
     ) -> FuturesUnordered<futures::future::BoxFuture<'static, ()>> {
         let disk_registry = self.0.disk_registry.borrow();
         let members = workers.unique().filter_map(|worker| disk_registry.disk_of(worker));
-        let lacking = members.filter(|it| it.serves() && !it.replica.has(commit));
+        let lacking = members.filter(|it| it.serves() && it.ahead.is_none() && !it.has(commit));
         lacking
             .map(|it| tokio::spawn(self.clone().bring_up_to(it.clone(), commit)).map(drop).boxed())
             .collect()
@@ -180,6 +192,14 @@ impl Storage {
                 let status = self.status_of(holder);
                 if status.has(commit) {
                     break;
+                }
+                // A disk that has lost its memory may have voted for another history before.
+                let has_forgotten = status.last_commit.is_none() || status.is_suspect();
+                if has_forgotten
+                    && !member.saw_acceptance
+                    && !self.rules_out_a_second_primary().await
+                {
+                    return Err(unproven());
                 }
                 let known = status.clone();
                 let record = self.blocking(move |it| it.record_for(&known, commit, is_first));
@@ -214,7 +234,10 @@ impl Storage {
         may_reuse: bool,
     ) -> Result<Arc<ReplicaRecord>> {
         let catalog = &self.0.catalog;
-        let make = || catalog.while_proven(|| catalog.replica_record(disk.head)).map(Arc::new);
+        let make = || match disk.head {
+            None => self.snapshot(),
+            head => catalog.while_proven(|| catalog.replica_record(head)).map(Arc::new),
+        };
         let Some(head) = disk.head.filter(|_| may_reuse && !disk.is_suspect()) else {
             return make();
         };
@@ -224,19 +247,24 @@ impl Storage {
                 && it.span.since <= head.commit.revision
                 && it.span.mark.commit.revision >= commit.revision
         };
-        let record = last.as_ref().filter(fits).cloned().map_or_else(make, Ok)?;
+        let reuse = |record| catalog.while_proven(|| Ok(record));
+        let record = last.as_ref().filter(fits).cloned().map_or_else(make, reuse)?;
         *last = Some(record.clone()).filter(|it| it.span.since > 0);
         Ok(record)
     }
 
-    /// Replaces the records of a replica that has many by one snapshot.
-    pub(super) async fn shorten_replica(&self, member: &Member) -> Result<()> {
-        let snapshot =
-            self.blocking(|it| it.0.catalog.while_proven(|| it.0.catalog.replica_record(None)));
-        self.send_record(&member.holder, &member.replica, &snapshot.await?).await
+    fn snapshot(&self) -> Result<Arc<ReplicaRecord>> {
+        let catalog = &self.0.catalog;
+        self.0.snapshots.get(|| catalog.while_proven(|| catalog.replica_record(None)))
     }
 
-    /// `before` is what the disk last said, all of which the catalog has.
+    /// Replaces the records of a replica that has many by one snapshot.
+    pub(super) async fn shorten_replica(&self, member: &Member) -> Result<()> {
+        let snapshot = self.blocking(Self::snapshot);
+        self.send_record(&member.holder, &member.replica, &*snapshot.await?).await
+    }
+
+    /// `before` is what the disk last said.
     async fn send_record(
         &self,
         holder: &Holder,
@@ -245,21 +273,23 @@ impl Storage {
     ) -> Result<()> {
         let end = RecordEnd {
             span: record.span,
-            known: record.commits.iter().copied().chain(before.commits()).collect(),
+            known: record.epochs.replaceable_on(before, record.span.since),
             replica_set: self.replica_set().await?.workers().unique().map_into().collect(),
         };
         let sent = self.send_pieces(holder, &record.bytes, &end).await;
         if sent.as_ref().is_err_and(|error| !says_nothing_of_the_disk(error)) {
             self.update_member(holder, |it| it.replica_failed_at = Some(Instant::now()));
         }
-        let status = sent?;
+        let mut status = sent?;
+        record.epochs.vet(&mut status);
         // Another coordinator may have sent it a later commit, or one of a history that is lost.
         if !status.commits().all(|commit| commit.is_implied_by(&end.known)) {
-            let epochs = self.blocking(|it| it.0.catalog.epochs()).await?;
-            if let Some(ahead) = epochs.first_unknown(&status) {
-                self.note_ahead(holder.disk, Some(ahead));
+            let epochs = self.blocking(Self::fresh_epochs).await?;
+            if epochs.first_unknown(&status).is_some() {
+                self.compare(&[(holder.disk, status)].into(), &epochs);
                 return Err(unproven());
             }
+            epochs.vet(&mut status);
         }
         self.update_member(holder, |it| (it.replica, it.replica_failed_at) = (status, None));
         Ok(())

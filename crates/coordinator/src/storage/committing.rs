@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pivotwell_catalog::{Catalog, Commit, disks_changed, unproven};
+use pivotwell_catalog::{Author, Catalog, Commit, disks_changed, missing_commit, unproven};
 use pivotwell_protocol::{Error, Result, Term, WriteId, WrittenFile};
 
 use super::Storage;
@@ -47,21 +47,47 @@ impl Committing {
     }
 
     /// Goes on to its end, whether or not anyone waits. `term` is that of a query that ends with it.
-    pub async fn commit(mut self, term: Option<Term>) -> Result<()> {
+    pub async fn commit(mut self, author: Option<Author>, term: Option<Term>) -> Result<()> {
         let committing = tokio::spawn(async move {
-            loop {
-                let writes = self.writes.iter().map(|write| write.checked()).collect();
-                let commit = Commit { writes, term, files: self.files.clone() };
-                let catalog = self.catalog.clone();
-                match self.storage.blocking(move |_| catalog.commit(&commit)).await {
-                    Err(error) if error == disks_changed() => self.secure().await?,
-                    Err(error) if error == unproven() => self.storage.await_catalog().await?,
-                    outcome => break outcome?,
+            let mut is_in_doubt = false;
+            let outcome = loop {
+                let recoveries = self.catalog.recoveries();
+                match self.try_to_commit(&author, term).await {
+                    Err(doubt) if doubt == missing_commit() => {
+                        is_in_doubt = true;
+                        let is_current = self.storage.await_catalog().await.is_ok();
+                        if !is_current || self.catalog.recoveries() != recoveries {
+                            break Err(doubt);
+                        }
+                        self.secure().await.map_err(|_| doubt)?;
+                    }
+                    // A replica that was not asked may yet have the first try.
+                    Err(error) if is_in_doubt => {
+                        break Err(error.in_doubt(&missing_commit().message));
+                    }
+                    outcome => break outcome,
                 }
-            }
+            };
+            outcome?;
             self.storage.confirm_changes().await
         });
         committing.await.map_err(Error::internal)?
+    }
+
+    async fn try_to_commit(&mut self, author: &Option<Author>, term: Option<Term>) -> Result<()> {
+        loop {
+            let writes = self.writes.iter().map(|write| write.checked()).collect();
+            let commit = Commit { author: author.clone(), writes, term, files: self.files.clone() };
+            let catalog = self.catalog.clone();
+            match self.storage.blocking(move |_| catalog.commit(&commit)).await {
+                Err(error) if error == disks_changed() => self.secure().await?,
+                Err(error) if error == unproven() => {
+                    self.storage.await_catalog().await?;
+                    self.secure().await?
+                }
+                outcome => return outcome,
+            }
+        }
     }
 }
 

@@ -1,12 +1,14 @@
 //! Which worker has which disk, and whether what is on it has been compared with the catalog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pivotwell_catalog::Catalog;
-use pivotwell_protocol::{Bytes, CommitId, DiskId, Holder, Mount, ReplicaStatus, Result};
-use pivotwell_replication::ReplicaSet;
+use pivotwell_protocol::{
+    Bytes, CommitId, DiskId, Holder, Mount, ReplicaStatus, Result, count_zones,
+};
+use pivotwell_replication::{Epochs, History, ReplicaSet};
 use pivotwell_sql::system::{WorkerRow, WorkerState};
 
 use super::Storage;
@@ -24,6 +26,10 @@ pub(super) struct DiskRegistry {
     pub members: BTreeMap<DiskId, Member>,
     /// Changes whenever a disk comes, goes or moves.
     pub version: u64,
+    /// The latest with which the disks have been compared.
+    pub epochs: Epochs,
+    /// How many zones a file's copies must be in, as of the last round.
+    pub zones_needed: usize,
 }
 
 #[derive(Clone)]
@@ -37,19 +43,29 @@ pub(super) struct Member {
     pub draining: bool,
     /// In how many rounds in a row its live worker has given no inventory.
     pub inventories_missed: u32,
+    /// The last that it missed says nothing of the disk, since the call did not get through.
+    pub is_unreachable: bool,
     /// How often it has begun a run or stopped serving, and of how many of these the catalog knows.
     pub changes: u64,
     pub changes_recorded: u64,
     /// The catalog lists no copy that was missing when this run of its worker began.
     pub reconciled: bool,
+    /// It has said what it knows of the catalog, in any run since this coordinator started.
+    pub has_spoken: bool,
     /// It remembers this commit, and the catalog does not.
     pub ahead: Option<CommitId>,
     /// What it knew of the catalog when it last said so.
     pub replica: ReplicaStatus,
+    /// The head of its replica when that was last read, and its history unless it was unreadable.
+    pub history: Option<(CommitId, Option<Arc<History>>)>,
     /// The catalog replica that it is, if its worker has another name now and no worker has that one.
     pub former_name: Option<String>,
     /// Held while its replica is brought up to a commit.
     pub sending: Arc<tokio::sync::Mutex<()>>,
+    /// Held while it is asked for a proof, so that questions to a slow disk do not pile up.
+    pub asking: Arc<tokio::sync::Mutex<()>>,
+    /// It was there when this coordinator accepted the catalog.
+    pub saw_acceptance: bool,
     /// When it last failed to write its replica, unless it has succeeded since.
     pub replica_failed_at: Option<Instant>,
     /// It has been considered for the catalog's replicas since its worker last started or began to drain.
@@ -58,7 +74,8 @@ pub(super) struct Member {
     pub missed_since: Option<Instant>,
     pub failed_at: Option<Instant>,
     pub retiring: bool,
-    /// The catalog lists a copy on it, be it only of a kept file, or it is a catalog replica.
+    /// The catalog lists a copy on it, be it only of a kept file, or it is a catalog replica, or its
+    /// worker may have a file's last copy.
     pub is_needed: bool,
     /// The copies that it has of the files that hold tables' rows.
     pub files: u64,
@@ -68,6 +85,37 @@ pub(super) struct Member {
 impl DiskRegistry {
     pub fn ahead(&self) -> impl Iterator<Item = (&Holder, CommitId)> {
         self.members.values().filter_map(|member| Some((&*member.holder, member.ahead?)))
+    }
+
+    /// Notes which disks remember a commit that the catalog does not account for. `epochs` must have
+    /// been read after the `answers` came. A disk stays ahead until the catalog does account for it.
+    pub fn compare<'a>(
+        &mut self,
+        answers: impl Fn(DiskId) -> Option<&'a ReplicaStatus>,
+        epochs: &Epochs,
+        catalog: &Catalog,
+    ) {
+        if epochs.last_commit() >= self.epochs.last_commit() {
+            self.epochs = epochs.clone();
+        }
+        let epochs = &self.epochs;
+        for (&disk, member) in &mut self.members {
+            member.has_spoken |= answers(disk).is_some();
+            let found = answers(disk).filter(|it| epochs.first_unknown(it).is_some());
+            if found.is_some() && member.ahead.is_none() {
+                let worker = &member.holder.name;
+                tracing::error!(worker, "the catalog is older than this worker's files");
+                catalog.withdraw_proof();
+            }
+            if let Some(status) = found {
+                member.replica = status.clone();
+            }
+            if found.is_some() || member.ahead.is_some() {
+                let earlier = member.ahead.filter(|it| !epochs.account_for(*it));
+                member.ahead = epochs.first_unknown(&member.replica).max(earlier);
+            }
+            epochs.vet(&mut member.replica);
+        }
     }
 
     pub fn serves(&self, disk: DiskId) -> bool {
@@ -83,6 +131,12 @@ impl DiskRegistry {
         let writable =
             self.members.values().filter(|it| it.serves() && !it.draining && !it.retiring);
         writable.map(|member| member.holder.clone()).collect()
+    }
+
+    /// Whether its workers are in several zones, and those of only one may be given copies.
+    pub fn lacks_a_zone(&self) -> bool {
+        self.members.values().any(|it| it.holder.zone.is_some())
+            && count_zones(self.writable().iter().map(Arc::as_ref)) < self.zones_needed
     }
 
     /// Says whether anything has changed.
@@ -117,13 +171,18 @@ impl DiskRegistry {
                 silent: false,
                 draining: false,
                 inventories_missed: 0,
+                is_unreachable: false,
                 changes: earlier.map_or(0, |it| it.changes) + 1,
                 changes_recorded: 0,
                 reconciled: false,
+                has_spoken: earlier.is_some_and(|it| it.has_spoken),
                 ahead: earlier.and_then(|it| it.ahead),
                 replica: ReplicaStatus::default(),
+                history: None,
                 former_name: None,
                 sending: Arc::default(),
+                asking: Arc::default(),
+                saw_acceptance: false,
                 replica_failed_at: None,
                 is_reviewed: false,
                 missed_since: Some(
@@ -175,19 +234,7 @@ impl Member {
     }
 
     pub fn can_replicate(&self) -> bool {
-        self.serves() && self.replica_failed_at.is_none()
-    }
-
-    /// `ahead` is a commit that it remembers and the catalog lacks, if there is any.
-    pub fn note_ahead(&mut self, ahead: Option<CommitId>, catalog: &Catalog) {
-        if ahead.is_some() && self.ahead.is_none() {
-            tracing::error!(
-                worker = self.holder.name,
-                "the catalog is older than this worker's files"
-            );
-            catalog.withdraw_proof();
-        }
-        self.ahead = ahead;
+        self.serves() && self.ahead.is_none() && self.replica_failed_at.is_none()
     }
 
     /// Whether its worker may be shown as having joined. A backup made from then on names it as a replica.
@@ -195,9 +242,10 @@ impl Member {
         self.reconciled && self.is_reviewed || self.ahead.is_some()
     }
 
-    fn state(&self) -> WorkerState {
+    fn state(&self, unreachable: WorkerState) -> WorkerState {
         match self {
             Self { ahead: Some(_), .. } => WorkerState::Ahead,
+            _ if self.has_failed() && !self.retiring && self.is_unreachable => unreachable,
             _ if self.has_failed() && !self.retiring => WorkerState::DiskFailed,
             _ if !self.has_joined() => WorkerState::Joining,
             Self { retiring: true, is_needed: false, .. } => WorkerState::Retired,
@@ -252,14 +300,31 @@ impl Storage {
     pub fn workers(&self) -> Vec<WorkerRow> {
         let mut workers = self.look_at_workers();
         let disk_registry = self.0.disk_registry.borrow();
+        let is_cut_off = |worker: &&WorkerRow| {
+            let member = disk_registry.members.get(&worker.disk.id);
+            worker.state == WorkerState::CutOff
+                || member.is_some_and(|it| it.has_failed() && it.is_unreachable)
+        };
+        // If most cannot be called, the fault is hardly theirs.
+        let unreachable = match 2 * workers.iter().filter(is_cut_off).count() > workers.len() {
+            true => WorkerState::Silent,
+            false => WorkerState::CutOff,
+        };
         for worker in &mut workers {
             let Some(member) = disk_registry.members.get(&worker.disk.id) else { continue };
             (worker.stored_files, worker.stored_bytes) = (member.files, member.bytes);
             if worker.state == WorkerState::Active {
-                worker.state = member.state();
+                worker.state = member.state(unreachable);
             }
         }
         workers
+    }
+
+    /// The names of the workers that have gone without a drain, and are neither back nor retired.
+    pub fn lost_workers(&self) -> BTreeSet<String> {
+        let known = self.0.catalog.last_manifests();
+        let retired = known.disks.values().filter(|it| it.retiring);
+        &self.0.driver.lost_workers() - &retired.map(|it| it.holder.name.clone()).collect()
     }
 
     /// Whether what is on the disk has been compared with the catalog.

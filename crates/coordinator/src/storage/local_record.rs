@@ -1,12 +1,13 @@
 //! The last commit id, in the coordinator's own folder.
 //!
-//! A coordinator that has been the only one has every confirmed commit there. So it can tell a stale
-//! catalog by itself, and starts with any workers.
+//! It shows a catalog that has gone back behind what this coordinator has seen. It proves none
+//! current, since another coordinator may have stood in.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
@@ -14,11 +15,12 @@ use pivotwell_catalog::Catalog;
 use pivotwell_formats::storage::dated;
 use pivotwell_protocol::{CommitId, EpochId, Result};
 use pivotwell_replication::{Epochs, LocalRecord};
+use xxhash_rust::xxh3::xxh3_64;
 
 const NAME: &str = "stamp";
 /// Linux draws it at each boot. A disk is rolled back while its machine is down.
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
-/// Ends the line, once the catalog has had two coordinators at a time.
+/// Ends the line, once the catalog has had two coordinators at a time, or a standby.
 const SHARED: &str = "shared";
 
 pub(super) struct LocalRecordFile {
@@ -27,6 +29,7 @@ pub(super) struct LocalRecordFile {
     cluster: String,
     boot: String,
     line: Mutex<Option<Line>>,
+    is_shared: AtomicBool,
     /// Held while the file is written, so that readers of `line` do not wait for the disk.
     writing: Mutex<()>,
 }
@@ -42,8 +45,18 @@ impl LocalRecordFile {
     pub fn open(dir: &Path, catalog: Catalog) -> Result<Self> {
         let (path, cluster) = (dir.join(NAME), catalog.cluster_id()?);
         let boot = std::fs::read_to_string(BOOT_ID).unwrap_or("unknown".into()).trim().to_owned();
-        let line = Mutex::new(Line::read(&path, &cluster, &boot));
-        Ok(Self { catalog, path, cluster, boot, line, writing: Mutex::default() })
+        let line = Line::read(&path, &cluster, &boot);
+        let (is_shared, line) = (line.is_some_and(|it| it.is_shared).into(), Mutex::new(line));
+        Ok(Self { catalog, path, cluster, boot, line, is_shared, writing: Mutex::default() })
+    }
+
+    /// Whether it has ever seen another coordinator, or a standby for which one could be started.
+    pub fn is_shared(&self) -> bool {
+        self.is_shared.load(Relaxed) || self.catalog.is_shared()
+    }
+
+    pub fn note_standby(&self) {
+        self.is_shared.store(true, Relaxed);
     }
 
     /// It must be taken before the `epochs` that it is [compared with](Self::compare) are read.
@@ -53,10 +66,9 @@ impl LocalRecordFile {
 
     pub fn compare(&self, commit: Option<CommitId>, epochs: &Epochs) -> LocalRecord {
         match *self.line.lock() {
-            _ if commit.is_some_and(|it| !epochs.know(it)) => LocalRecord::Ahead,
-            Some(line) if line.is_suspect => LocalRecord::Suspect,
-            Some(line) if !line.is_shared && !self.catalog.is_shared() => LocalRecord::Complete,
-            _ => LocalRecord::Partial,
+            _ if commit.is_some_and(|it| LocalRecord::is_ahead(it, epochs)) => LocalRecord::Ahead,
+            Some(line) if !line.is_suspect => LocalRecord::Intact,
+            _ => LocalRecord::Lost,
         }
     }
 
@@ -86,7 +98,7 @@ impl LocalRecordFile {
                 .map(|it| it.commit)
                 .filter(|it| it.revision >= commit.revision)
                 .unwrap_or(commit),
-            is_shared: old.is_some_and(|it| it.is_shared) || self.catalog.is_shared(),
+            is_shared: self.is_shared(),
             is_suspect: false,
         };
         (old != Some(new)).then_some(new)
@@ -99,7 +111,10 @@ impl LocalRecordFile {
         let (Self { cluster, boot, .. }, CommitId { revision, epoch }) = (self, commit);
         dated::write(&file, |now| {
             let written = now.as_micros();
-            format!("{revision:016x} {epoch} {cluster} {born} {boot:36} {written} {shared:6}\n")
+            let sum = checksum(commit, is_shared);
+            format!(
+                "{revision:016x} {epoch} {cluster} {born} {boot:36} {written} {sum} {shared:6}\n"
+            )
         })?;
         file.sync_data()
     }
@@ -115,8 +130,17 @@ impl Line {
         let is_in_place = words.next()? == birth(path) && words.next() == Some(boot);
         let written = words.next().and_then(|it| it.parse().ok()).map(Duration::from_micros);
         let is_suspect = !(is_in_place && written.is_some_and(|at| dated::is_untouched(&file, at)));
-        Some(Self { commit, is_shared: text.trim_end().ends_with(SHARED), is_suspect })
+        let is_shared = text.trim_end().ends_with(SHARED);
+        // Earlier versions wrote no checksum.
+        let is_whole =
+            words.next().is_none_or(|it| it == SHARED || it == checksum(commit, is_shared));
+        is_whole.then_some(Self { commit, is_shared, is_suspect })
     }
+}
+
+/// Of the words that are believed. Damage to any other only makes the line suspect.
+fn checksum(CommitId { revision, epoch }: CommitId, is_shared: bool) -> String {
+    format!("{:016x}", xxh3_64(format!("{revision} {epoch} {is_shared}").as_bytes()))
 }
 
 /// A copy of the file has another time of birth.

@@ -4,9 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use pivotwell_catalog::is_uncommitted;
-use pivotwell_protocol::{Error, FileReply, FileRequest, Health, Inventory, Result, SqlState};
-use pivotwell_replication::Fate;
+use pivotwell_catalog::{Manifests, is_uncommitted};
+use pivotwell_protocol::{
+    CommitId, DiskId, EpochId, Error, FileId, FileReply, FileRequest, Health, Identity, Inventory,
+    Result, SqlState,
+};
+use pivotwell_replication::{Epochs, Fate, ReplicaSet};
 
 use super::Storage;
 
@@ -33,18 +36,20 @@ impl Storage {
             self.report()?;
         }
         let (epochs, manifests) = (catalog.epochs()?, catalog.manifests()?);
-        // Only a query's first owner pins its files.
-        let has_all_pins = !catalog.roll()?.has_query_in_transit();
+        let mut in_transit = self.0.in_transit.lock();
+        in_transit.catch_up(catalog)?;
+        // The replicas must first know which backups are still kept.
+        let may_purge = catalog.late_commit_wanted().is_none();
         let mut ended = Vec::new();
         for (&table, manifest) in &manifests.tables {
-            let oldest_read = epochs.oldest_read(table);
+            let oldest_read = epochs.oldest_read(table).min(in_transit.oldest_read(manifest));
             let is_spent = |entry| manifests.is_spent(manifest, entry, oldest_read);
             let has_spent = match manifest.entries().next() {
                 Some(first) if is_uncommitted(table) => {
                     ended.extend((epochs.fate(first.id) != Fate::Wait).then_some(first.id.write));
                     false
                 }
-                Some(_) => has_all_pins && manifest.entries().any(is_spent),
+                Some(_) => may_purge && manifest.entries().any(is_spent),
                 None => manifest.dropped.is_some_and(|at| at <= oldest_read),
             };
             if has_spent {
@@ -76,33 +81,79 @@ impl Storage {
         }
     }
 
+    /// For a round that is about to delete `strays`. A coordinator that was taken for dead may live, and
+    /// commit some of them to another copy of the database. So this commits first, and returns that
+    /// commit, which a quorum must have before any file goes. Such files stay while no quorum serves,
+    /// and while more of them keep coming, which shows that their coordinator lives.
+    pub(super) fn fence_writers(
+        &self,
+        strays: &mut Vec<(DiskId, FileId)>,
+        epochs: &Epochs,
+        manifests: &Manifests,
+        set: &ReplicaSet,
+    ) -> Result<Option<CommitId>> {
+        let was_given_up = |file: FileId| {
+            let (write, activity) = (file.write, || &epochs.0[&file.write.epoch].activity);
+            epochs.fate(file) == Fate::Delete
+                && (write.number >= activity().next_write
+                    || activity().open.contains(&write.number))
+        };
+        let held = manifests.tables.iter().filter(|(id, _)| is_uncommitted(**id));
+        let held = held.flat_map(|(_, it)| it.entries()).map(|entry| entry.id);
+        let writing = self.epochs_with_new_files(strays.iter().map(|it| it.1).chain(held));
+        let has_quorum = self.0.disk_registry.borrow().serves_a_quorum(set);
+        strays.retain(|&(_, it)| {
+            !was_given_up(it) || has_quorum && !writing.contains(&it.write.epoch)
+        });
+        let given_up = strays.iter().filter(|(_, file)| was_given_up(*file));
+        match BTreeSet::from_iter(given_up.map(|(_, file)| file.write.epoch)) {
+            closed if closed.is_empty() => Ok(None),
+            closed => {
+                self.0.catalog.commit_closures(&closed).map(|()| self.0.catalog.last_commit())
+            }
+        }
+    }
+
+    /// Those of which one of these `uncommitted` files has only lately been found.
+    fn epochs_with_new_files(&self, uncommitted: impl Iterator<Item = FileId>) -> HashSet<EpochId> {
+        let mut found = self.0.uncommitted_files.lock();
+        *found =
+            uncommitted.map(|it| (it, found.get(&it).copied().unwrap_or(Instant::now()))).collect();
+        let new = found.iter().filter(|(_, at)| at.elapsed() < SILENT_COORDINATOR);
+        new.map(|(file, _)| file.write.epoch).collect()
+    }
+
+    /// The checks before [`Self::set_retiring`]. Says whether it has given up the worker's replica, after
+    /// which it is too late to cancel.
+    pub async fn prepare_retiring(
+        &self,
+        worker: String,
+        retiring: bool,
+        by: Identity,
+    ) -> Result<bool> {
+        let checking = self.blocking(move |storage| {
+            storage.0.catalog.refresh()?;
+            storage.check_is_worker(&worker)?;
+            if !retiring {
+                return Ok(false);
+            }
+            storage.check_can_do_without(&worker)?;
+            storage.0.catalog.users()?.current(&by)?.require_admin("retire a worker")?;
+            storage.give_up_replica(&worker)
+        });
+        checking.await
+    }
+
     /// From now on the worker is given no copies, and those that it has move to the others. Or else
     /// it takes its share again.
-    pub async fn set_retiring(&self, worker: String, retiring: bool) -> Result<()> {
-        self.await_disks().await?;
-        if retiring {
-            let worker = worker.clone();
-            let checking = self.blocking(move |storage| {
-                storage.0.catalog.refresh()?;
-                storage.check_can_do_without(&worker)?;
-                storage.give_up_replica(&worker)
-            });
-            checking.await?;
-        }
-        self.await_commit_quorum().await?;
+    pub async fn set_retiring(&self, worker: String, retiring: bool, by: Identity) -> Result<()> {
         self.blocking(move |storage| {
             let catalog = &storage.0.catalog;
             catalog.refresh()?;
             if retiring {
                 storage.check_can_do_without(&worker)?;
             }
-            if !catalog.set_retiring(&worker, retiring)? {
-                return Err(Error::new(
-                    SqlState::UNDEFINED_OBJECT,
-                    format!("there is no worker \"{worker}\""),
-                )
-                .with_hint("SELECT name FROM system.workers lists the workers."));
-            }
+            catalog.set_retiring(&worker, retiring, &by)?;
             storage.0.disk_registry.send_modify(|disk_registry| {
                 for member in
                     disk_registry.members.values_mut().filter(|it| it.holder.name == worker)
@@ -116,6 +167,17 @@ impl Storage {
         })
         .await?;
         self.confirm_changes().await
+    }
+
+    /// The catalog forgets a disk that is gone and holds no file, though its worker may still be a replica.
+    fn check_is_worker(&self, name: &str) -> Result<()> {
+        let is_known = self.0.catalog.manifests()?.disks.values().any(|it| it.holder.name == name)
+            || self.0.catalog.replica_set()?.contains(name)
+            || self.0.disk_registry.borrow().members.values().any(|it| it.holder.name == name);
+        is_known.then_some(()).ok_or_else(|| {
+            Error::new(SqlState::UNDEFINED_OBJECT, format!("there is no worker \"{name}\""))
+                .with_hint("SELECT name FROM system.workers lists the workers.")
+        })
     }
 
     fn check_can_do_without(&self, worker: &str) -> Result<()> {

@@ -1,7 +1,7 @@
 //! Gathers the evidence that the catalog is current, and holds statements until it is.
 //!
 //! The catalog needs a new proof in each [`Period`], and after a disk has been found ahead of it. One
-//! task makes the attempts, and [`judge`] decides each.
+//! task makes the attempts, and [`judge`] decides each. A proof that stands is [renewed](super::renewal).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
@@ -15,7 +15,7 @@ use pivotwell_protocol::{
     Bookmark, CommitId, DiskId, Error, FileReply, FileRequest, QueryId, ReplicaStatus, Result,
     SqlState,
 };
-use pivotwell_replication::{Evidence, Report, Verdict, judge};
+use pivotwell_replication::{Epochs, Evidence, ReplicaSet, Report, Verdict, judge};
 
 use super::disk_registry::DiskRegistry;
 use super::{FOR_A_QUORUM, Storage};
@@ -25,12 +25,17 @@ const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(250);
 /// A disk that knows better gets this long to speak, also where a proof could do without it.
 const FOR_ALL_DISKS: Duration = Duration::from_secs(2);
 
+/// What the replicas have said in one attempt.
+pub(super) type Answers = BTreeMap<DiskId, ReplicaStatus>;
+
 /// The outcome of an attempt at a proof.
 #[derive(Clone)]
 pub(super) struct Finding {
     pub verdict: Verdict,
     /// The replicas that have not joined: those that the catalog names, and those that disks do.
     pub missing: BTreeSet<String>,
+    /// It is stale, and would be current if the disks that are ahead were empty.
+    pub may_outvote: bool,
 }
 
 /// What a statement has begun under.
@@ -68,8 +73,8 @@ impl Finding {
                         "Workers that are away or emptied may have had a later commit.{missing}"
                     ))
                     .with_hint(
-                        "Start the others. If they are gone for good, run ALTER SYSTEM ACCEPT \
-                         CATALOG.",
+                        "Start the others. If they are gone for good, and no other coordinator \
+                         goes on with them, run ALTER SYSTEM ACCEPT CATALOG.",
                     )
             }
         })
@@ -77,9 +82,11 @@ impl Finding {
 }
 
 impl Storage {
-    /// Whether [`Self::await_catalog`] would succeed at once.
+    /// Whether [`Self::await_proof`] is expected to succeed at once.
     pub fn believes_catalog(&self) -> bool {
-        self.0.started.elapsed() > FOR_ALL_DISKS && self.is_proven()
+        self.0.started.elapsed() > FOR_ALL_DISKS
+            && self.is_proven()
+            && !self.0.has_lapsed.load(SeqCst)
     }
 
     pub(super) fn is_proven(&self) -> bool {
@@ -87,14 +94,19 @@ impl Storage {
             && self.0.disk_registry.borrow().ahead().next().is_none()
     }
 
-    /// Returns once the catalog is known to be current, and fails if it is not.
-    pub async fn await_catalog(&self) -> Result<()> {
+    /// Returns once this period has a proof, and fails if it gets none. It is for work within a
+    /// statement, which has [awaited its own](Self::await_proof).
+    pub(super) async fn await_catalog(&self) -> Result<()> {
+        self.await_verdict(false).await
+    }
+
+    async fn await_verdict(&self, must_renew: bool) -> Result<()> {
         if let Some(for_all) = FOR_ALL_DISKS.checked_sub(self.0.started.elapsed()) {
             let known = self.blocking(|storage| storage.0.catalog.manifests()).await?;
             let all = |it: &DiskRegistry| known.disks.keys().all(|&disk| it.has_heard(disk));
             self.await_disk_registry(for_all, all).await;
         }
-        if self.is_proven() {
+        if self.is_proven() && !must_renew {
             return Ok(());
         }
         let mut finding = self.next_finding().await?;
@@ -113,7 +125,7 @@ impl Storage {
         loop {
             let proof =
                 Proof { period: self.0.catalog.period(), recoveries: self.0.catalog.recoveries() };
-            self.await_catalog().await?;
+            self.await_verdict(self.renews_proofs()).await?;
             if self.still_holds(proof) {
                 return Ok(proof);
             }
@@ -170,62 +182,104 @@ impl Storage {
     pub(super) async fn keep_proving(self) {
         loop {
             let attempt = self.0.attempts.fetch_add(1, SeqCst) + 1;
-            let finding = match self.is_proven() {
-                true => Ok(Finding { verdict: Verdict::Current, missing: BTreeSet::new() }),
-                false => self.try_to_prove().await,
-            };
+            let finding = self.attempt().await;
             self.0.findings.send_modify(|last| *last = (attempt, finding));
             let _ = tokio::time::timeout(BETWEEN_ATTEMPTS, self.0.proof_wanted.notified()).await;
         }
     }
 
-    /// Asks the replicas, and judges after each answer, so that a slow one holds up no proof.
-    async fn try_to_prove(&self) -> Result<Finding> {
-        let looking = self.blocking(|it| {
-            it.0.catalog.refresh()?;
-            Ok((it.0.catalog.period(), it.0.catalog.replica_set()?))
-        });
-        let (period, set) = looking.await?;
-        let members = self.0.disk_registry.borrow().members.clone().into_values();
-        let asked = members
-            .filter(|it| it.live && it.is_heard() && (it.is_in(&set) || it.replica.was_renamed));
-        let mut asking = FuturesUnordered::from_iter(asked.map(async |member| {
-            let reply = self.0.workers.ask(&member.holder, FileRequest::DescribeReplica);
-            (member.holder.disk, clock::timeout(FOR_ALL_DISKS, reply).await)
-        }));
-        let mut answers = BTreeMap::new();
-        loop {
-            if let Some((disk, Some(Ok(FileReply::Replica(status))))) = asking.next().await {
-                answers.insert(disk, status);
+    async fn attempt(&self) -> Result<Finding> {
+        if self.is_proven() {
+            let finding = self.renew().await?;
+            if self.is_proven() {
+                return Ok(finding);
             }
-            let (so_far, are_all) = (answers.clone(), asking.is_empty());
-            let finding = self.blocking(move |it| it.weigh(period, &so_far, are_all)).await?;
-            if are_all || matches!(finding.verdict, Verdict::Current | Verdict::Stale) {
+        }
+        loop {
+            let (period, finding) = self.try_to_prove().await?;
+            let is_overtaken = self.0.catalog.period() != period;
+            if !(finding.may_outvote && (is_overtaken || self.outvote(period).await?)) {
                 return Ok(finding);
             }
         }
     }
 
-    fn weigh(
+    /// Asks the replicas, and judges after each answer, so that a slow one holds up no proof.
+    async fn try_to_prove(&self) -> Result<(Period, Finding)> {
+        let looking = self.blocking(|it| {
+            it.0.catalog.refresh()?;
+            Ok((it.0.catalog.period(), it.0.catalog.replica_set()?))
+        });
+        let (period, set) = looking.await?;
+        let mut asking = self.ask_replicas(&set, FileRequest::DescribeReplica);
+        let mut answers = Answers::new();
+        loop {
+            answers.extend(asking.next().await.flatten());
+            let so_far = answers.clone();
+            let finding = self.blocking(move |it| it.weigh(period, &so_far)).await?;
+            if asking.is_empty() || finding.verdict == Verdict::Current || finding.may_outvote {
+                return Ok((period, finding));
+            }
+        }
+    }
+
+    /// A call that has begun goes on to its end, so that no stream is reset for each statement.
+    pub(super) fn ask_replicas(
         &self,
-        period: Period,
-        answers: &BTreeMap<DiskId, ReplicaStatus>,
-        are_all: bool,
-    ) -> Result<Finding> {
+        set: &ReplicaSet,
+        request: FileRequest,
+    ) -> FuturesUnordered<impl Future<Output = Option<(DiskId, ReplicaStatus)>> + use<>> {
+        let disk_registry = self.0.disk_registry.borrow();
+        let asked = (disk_registry.members.values())
+            .filter(|it| it.live && it.is_heard() && (it.is_in(set) || it.replica.was_renamed));
+        FuturesUnordered::from_iter(asked.map(|member| {
+            let (holder, asking) = (member.holder.clone(), member.asking.clone());
+            let (workers, request) = (self.0.workers.clone(), request.clone());
+            let (disk, mut later) = (holder.disk, self.0.disk_registry.subscribe());
+            let asking = async move {
+                let in_turn = asking.lock_owned().await;
+                let call = tokio::spawn(async move {
+                    let _in_turn = in_turn;
+                    match clock::timeout(FOR_ALL_DISKS, workers.ask(&holder, request)).await {
+                        Some(Ok(FileReply::Replica(status))) => Some((disk, status)),
+                        _ => None,
+                    }
+                });
+                call.await.ok()?
+            };
+            async move {
+                tokio::select! {
+                    answer = asking => answer,
+                    _ = later.wait_for(|it| !it.members[&disk].live) => None,
+                }
+            }
+        }))
+    }
+
+    fn weigh(&self, period: Period, answers: &Answers) -> Result<Finding> {
         let (catalog, local) = (&self.0.catalog, &self.0.local_record);
         let (members, recorded) = (self.0.disk_registry.borrow().members.clone(), local.commit());
-        let epochs = catalog.epochs()?;
-        catalog.refresh()?;
+        let epochs = self.fresh_epochs()?;
+        self.compare(answers, &epochs);
         let (set, manifests) = (catalog.replica_set()?, catalog.manifests()?);
         let listed = manifests.disks.values().filter(|it| !it.retiring && !it.is_given_up);
-        let mut reports =
-            BTreeMap::from_iter(listed.map(|it| (it.holder.name.clone(), Report::Silent)));
+        let names = listed.map(|it| &*it.holder.name).chain(set.workers());
+        let absent = |name: &str| {
+            let its_disks = members.values().filter(|it| it.holder.name == name);
+            match its_disks.max_by_key(|it| it.recency()) {
+                None if self.is_removed(name) => Report::Removed,
+                Some(last) if last.has_spoken => Report::Silent,
+                _ => Report::Unheard,
+            }
+        };
+        let mut reports = BTreeMap::from_iter(names.map(|it| (it.to_owned(), absent(it))));
         for (disk, member) in members.iter().filter(|(_, it)| it.live || it.silent) {
             // Only a replica's answer counts toward the proof, so only that needs to be fresh.
             let earlier =
                 Some(&member.replica).filter(|_| member.is_heard() && !member.is_in(&set));
             let status = answers.get(disk).or(earlier);
-            let report = status.map_or(Report::Silent, |it| Report::of(it, &epochs));
+            let report =
+                status.map_or_else(|| absent(&member.holder.name), |it| Report::of(it, &epochs));
             reports.insert(member.holder.name.clone(), report);
         }
         for (disk, status) in answers {
@@ -233,40 +287,40 @@ impl Storage {
             let Some(member) = members.get(disk) else { continue };
             let listed = listed.filter(|it| status.was_renamed && *it != member.holder.name);
             if let Some(former) = member.former_name.clone().or(listed)
-                && matches!(reports.get(&former), None | Some(Report::Silent | Report::Empty))
+                && reports
+                    .get(&former)
+                    .is_none_or(|it| [absent(&former), Report::Empty].contains(it))
             {
                 reports.insert(former, Report::for_former_name(status, &epochs));
             }
         }
-        for (disk, member) in &members {
-            let found = answers.get(disk).and_then(|it| epochs.first_unknown(it));
-            let ahead = found.or(member.ahead.filter(|commit| !epochs.know(*commit)));
-            if ahead.is_some() != member.ahead.is_some() {
-                self.note_ahead(*disk, ahead);
-            }
-            if found.is_some() {
-                // A recovery looks there for what the catalog lacks.
-                self.update_member(&member.holder, |it| it.replica = answers[disk].clone());
-            }
-            reports.extend(ahead.map(|_| (member.holder.name.clone(), Report::Ahead)));
-        }
-        let verdict = judge(&Evidence {
+        let disk_registry = self.0.disk_registry.borrow();
+        let ahead = disk_registry.members.values().filter(|it| it.ahead.is_some());
+        let ahead = ahead.cloned().collect_vec();
+        drop(disk_registry);
+        reports.extend(ahead.iter().map(|it| (it.holder.name.clone(), Report::Ahead)));
+        let evidence = Evidence {
             set: &set,
             reports: &reports,
             local_record: local.compare(recorded, &epochs),
-            has_moved: catalog.has_moved()?,
-            has_stored_tables: manifests.tables.values().any(|it| it.dropped.is_none()),
-            has_waited: are_all && self.0.started.elapsed() > FOR_ALL_DISKS,
-        });
+            origin: catalog.origin()?,
+            has_commits: epochs.last_commit().is_some(),
+        };
+        let verdict = judge(&evidence);
+        if verdict == Verdict::Current && evidence.rests_on_doubtful_disks() {
+            catalog.note_doubtful_proof()?;
+        } else if verdict == Verdict::Stale {
+            catalog.note_staleness(true)?;
+        }
         let is_overtaken =
             verdict == Verdict::Current && !self.believe(period, epochs.last_commit())?;
-        let ahead = members.values().filter(|it| it.ahead.is_some());
-        let named = ahead.flat_map(|it| &it.replica.replica_set).map(String::as_str);
+        let named = ahead.iter().flat_map(|it| &it.replica.replica_set).map(String::as_str);
         let has_joined = |name: &str| members.values().any(|it| it.live && it.holder.name == name);
         let missing = set.workers().chain(named).filter(|name| !has_joined(name));
         Ok(Finding {
             verdict: if is_overtaken { Verdict::Waiting } else { verdict },
             missing: missing.map(str::to_owned).collect(),
+            may_outvote: verdict == Verdict::Stale && evidence.holds_without_those_ahead(),
         })
     }
 
@@ -299,12 +353,21 @@ impl Storage {
         Ok(())
     }
 
-    /// `ahead` is a commit that the disk remembers and the catalog lacks, if there is any.
-    pub(super) fn note_ahead(&self, disk: DiskId, ahead: Option<CommitId>) {
-        self.0.disk_registry.send_modify(|disk_registry| {
-            let member = disk_registry.members.entry(disk);
-            member.and_modify(|it| it.note_ahead(ahead, &self.0.catalog));
+    /// All that the catalog shows from then on is at least as late.
+    pub(super) fn fresh_epochs(&self) -> Result<Epochs> {
+        let epochs = self.0.catalog.epochs()?;
+        self.0.catalog.refresh().map(|()| epochs)
+    }
+
+    /// See [`DiskRegistry::compare`].
+    pub(super) fn compare(&self, answers: &Answers, epochs: &Epochs) {
+        let has_changed = self.0.disk_registry.send_if_modified(|disk_registry| {
+            let before = disk_registry.ahead().count();
+            disk_registry.compare(|disk| answers.get(&disk), epochs, &self.0.catalog);
+            disk_registry.ahead().count() != before
         });
-        self.0.round_wanted.notify_one();
+        if has_changed {
+            self.0.round_wanted.notify_one();
+        }
     }
 }

@@ -3,15 +3,17 @@
 //! A listing is pinned for as long as anything in this process holds one of its files. So no query
 //! has to be told to let go, however it ends.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use pivotwell_catalog::{Entry, Manifest, Manifests, Table};
+use pivotwell_catalog::{Entry, Manifest, Manifests, Table, is_uncommitted};
 use pivotwell_planner::query::ListedFile;
-use pivotwell_protocol::{DiskId, Error, File, Holder, Result, SqlState, Stored, count_zones};
+use pivotwell_protocol::{
+    DiskId, Error, File, Holder, Result, SqlState, Stored, WriteId, count_zones,
+};
 use pivotwell_sql::tables::{FileCounts, StoredFiles};
 
 use super::Storage;
@@ -64,14 +66,39 @@ impl StoredFiles for Storage {
         if members.values().any(|member| !member.serves()) {
             self.list_open_writes()?;
         }
-        let (manifests, writable) =
-            (self.0.catalog.manifests()?, self.0.disk_registry.borrow().writable());
-        let zones = count_zones(writable.iter().map(Arc::as_ref));
+        Ok(self.count_short(&members, &*self.0.catalog.manifests()?))
+    }
+}
+
+impl Storage {
+    /// Of all tables. While the catalog is away, it goes by the files that were last read there.
+    pub fn files_under_replicated(&self) -> u64 {
+        if let Ok(counts) = self.under_replicated() {
+            return counts.values().sum();
+        }
+        let members = self.0.disk_registry.borrow().members.clone();
+        let known = self.0.catalog.last_manifests();
+        // A disk that has gone since may have a file that was committed after that reading.
+        let is_in_doubt = known.revision < self.0.catalog.revision()
+            && members.values().any(|it| it.changes > it.changes_recorded);
+        self.count_short(&members, &known).values().sum::<u64>().max(is_in_doubt.into())
+    }
+
+    fn count_short(
+        &self,
+        members: &BTreeMap<DiskId, Member>,
+        manifests: &Manifests,
+    ) -> BTreeMap<String, u64> {
+        let zones = {
+            let disk_registry = self.0.disk_registry.borrow();
+            let writable = count_zones(disk_registry.writable().iter().map(Arc::as_ref));
+            writable.max(disk_registry.zones_needed)
+        };
         let has_zones = members.values().any(|member| member.holder.zone.is_some());
-        let mut counts = BTreeMap::new();
+        let (mut counts, staying_workers) = (BTreeMap::new(), manifests.staying_workers());
         for manifest in manifests.tables.values() {
-            let copies = manifest.layout.copies;
             let is_short = |entry: &&Entry| {
+                let copies = manifest.copies_of(entry, staying_workers);
                 let holders = entry.holders.iter().filter_map(|disk| members.get(disk));
                 let serving = holders.filter(|it| it.serves()).map(|it| &*it.holder);
                 match serving.clone().count() {
@@ -85,11 +112,9 @@ impl StoredFiles for Storage {
                 *counts.entry(manifest.name.clone()).or_default() += short;
             }
         }
-        Ok(counts)
+        counts
     }
-}
 
-impl Storage {
     /// Returns once enough disks have spoken for the catalog to be believed.
     pub(super) async fn await_disks(&self) -> Result<()> {
         if self.0.driver.file_locations.reporting_since().is_none() {
@@ -140,7 +165,25 @@ impl Storage {
         for pin in listings.pins.iter().rev().filter(|it| changed(&it.table) != Some(it.revision)) {
             pinned.insert(pin.table, pin.revision);
         }
+        for (table, added) in self.commits_of_open_writes(&manifests) {
+            pinned.entry(table).and_modify(|it| *it = added.min(*it)).or_insert(added);
+        }
         Ok((manifests.revision, pinned))
+    }
+
+    /// The tables that have files of open writes, each with the revision that added the first. A query
+    /// that outlives its transaction keeps that one's writes open, and has no other pin on their files.
+    fn commits_of_open_writes(&self, manifests: &Manifests) -> Vec<(i64, u64)> {
+        let open: BTreeSet<_> = {
+            let writes = self.0.writes.lock();
+            writes.open.keys().map(|&number| WriteId { epoch: writes.epoch, number }).collect()
+        };
+        let tables =
+            manifests.tables.iter().filter(|it| !open.is_empty() && !is_uncommitted(*it.0));
+        let commits = tables.filter_map(|(&table, manifest)| {
+            Some((table, manifest.entries().find(|entry| open.contains(&entry.id.write))?.added))
+        });
+        commits.collect()
     }
 
     /// Has running queries told of each file whose holders have changed since it was `pinned`.

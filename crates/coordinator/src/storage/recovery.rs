@@ -1,104 +1,35 @@
-//! What an administrator can do about a catalog that is stale, or has lost its commit quorum.
+//! Brings a stale catalog up to date from the replicas.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use futures::future::join_all;
 use itertools::Itertools;
-use pivotwell_protocol::{CommitId, FileRequest, Holder, Result, SqlState};
-use pivotwell_replication::{Replica, Verdict};
+use pivotwell_catalog::ReplicaContents;
+use pivotwell_protocol::{CommitId, Error, FileRequest, Holder, Result, SqlState};
+use pivotwell_replication::{History, Verdict};
 
 use super::disk_registry::{DiskRegistry, Member};
 use super::{FOR_A_QUORUM, Storage};
-use crate::clock;
 
 const FOR_A_ROUND: Duration = Duration::from_secs(20);
 /// Just after a start, the workers that are missing may only be slower to join.
-const FOR_LATE_WORKERS: Duration = Duration::from_secs(5);
+pub(super) const FOR_LATE_WORKERS: Duration = Duration::from_secs(5);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
+impl DiskRegistry {
+    /// As far as the worker's disk can vouch for it.
+    pub fn last_commit_of(&self, worker: &str) -> Option<CommitId> {
+        self.disk_of(worker).filter(|it| !it.replica.is_suspect())?.replica.last_commit
+    }
+}
+
 impl Storage {
-    /// Goes on with this catalog and the workers that are here. Commits that it lacks are given up,
-    /// and their files set aside. So are the replicas that are away, if the others are no quorum.
-    pub async fn accept_catalog(&self) -> Result<()> {
-        match self.await_disks().await {
-            Ok(()) => return self.give_up_absent_replicas().await,
-            Err(error) if error.state == SqlState::NOT_IN_PREREQUISITE_STATE => {
-                self.blocking(Self::give_up_later_commits).await?;
-                self.await_reconciled().await;
-            }
-            Err(error) => return Err(error),
-        }
-        self.confirm_acceptance().await
-    }
-
-    /// Unlike other commits, it is told to every disk at once. A disk that went on with a history which
-    /// has been given up would vouch for that history.
-    async fn confirm_acceptance(&self) -> Result<()> {
-        let members = self.0.disk_registry.borrow().members.clone().into_values();
-        let last = self.0.catalog.last_commit();
-        self.confirm_changes().await?;
-        let Some(commit) = last else { return Ok(()) };
-        let replica_set = self.replica_set().await?.workers().unique().map_into().collect();
-        let request = FileRequest::Remember { commit, replica_set };
-        let told = members.filter(|it| it.serves() && it.ahead.is_none());
-        let telling = told.map(async |it| self.0.workers.ask(&it.holder, request.clone()).await);
-        // One that fails or is slow is as good as absent, and is told in a later round.
-        clock::timeout(FOR_LATE_WORKERS, join_all(telling)).await;
-        Ok(())
-    }
-
-    fn give_up_later_commits(&self) -> Result<()> {
-        let catalog = &self.0.catalog;
-        let members = Vec::from_iter(self.0.disk_registry.borrow().members.values().cloned());
-        let (recorded, epochs) = (self.0.local_record.commit(), catalog.epochs()?);
-        let ahead = members.iter().filter_map(|it| it.ahead);
-        let ahead = Vec::from_iter(ahead.chain(recorded.filter(|it| !epochs.know(*it))));
-        let heard = members.into_iter().filter(|it| it.live && it.is_heard() && !it.has_failed());
-        let period = catalog.period();
-        catalog.accept_as_latest(
-            self.epoch(),
-            &ahead,
-            &Vec::from_iter(heard.map(|it| it.holder)),
-        )?;
-        self.believe(period, catalog.epochs()?.last_commit()).map(drop)
-    }
-
-    async fn give_up_absent_replicas(&self) -> Result<()> {
-        while clock::timeout(FOR_LATE_WORKERS, self.until_a_quorum_serves())
-            .await
-            .transpose()?
-            .is_none()
-        {
-            let set = self.replica_set().await?;
-            let members = self.0.disk_registry.borrow().members.clone().into_values();
-            let present =
-                members.filter(Member::can_replicate).map(|it| Replica::from(&*it.holder));
-            let Some(forced) = set.forced(&Vec::from_iter(present)) else {
-                return self.await_commit_quorum().await;
-            };
-            self.blocking(move |it| it.0.catalog.change_replica_set(&set, &forced)).await?;
-            self.confirm_acceptance().await?;
-        }
-        Ok(())
-    }
-
-    /// For a worker that is being retired. If it is away, and the others are a quorum only without it,
-    /// the retirement is the administrator's word that it is gone.
-    pub(super) fn give_up_replica(&self, worker: &str) -> Result<()> {
-        let set = self.0.catalog.replica_set()?;
-        let rest = set.without(worker).filter(|rest| {
-            let disk_registry = self.0.disk_registry.borrow();
-            !disk_registry.serves_a_quorum(&set) && disk_registry.serves_a_quorum(rest)
-        });
-        rest.map_or(Ok(()), |rest| self.0.catalog.change_replica_set(&set, &rest).map(drop))
-    }
-
-    /// Brings a stale catalog up to date from the replicas. Each step may give it a later set, of which
+    /// Each step may give the catalog a later set, of which
     /// the next proof is then asked. If the replicas do not go far enough, it takes what they have, and fails.
     pub async fn recover_catalog(&self) -> Result<()> {
+        self.await_joining_disks().await;
         let mut waited = Duration::ZERO;
         loop {
             let heads = self.replica_heads();
@@ -143,33 +74,76 @@ impl Storage {
         heads.sorted_by_key(|(commit, _)| Reverse(*commit)).collect()
     }
 
-    /// Gives the catalog the first replica that it can read. Says whether that had any news for it.
+    /// Gives the catalog the foremost history that it can read. Says whether that had any news for it.
     async fn restore_from_replicas(&self, heads: &[(CommitId, Arc<Holder>)]) -> Result<bool> {
-        let mut failure = None;
-        let epochs = self.blocking(|it| it.0.catalog.epochs()).await?;
-        for (_, holder) in heads.iter().filter(|(commit, _)| !epochs.know(*commit)) {
-            let recovering = async {
-                let pieces = self.0.workers.read(holder, FileRequest::ReadReplica);
-                let records = pieces.map_ok(Vec::from).try_concat().await?;
-                self.blocking(|storage| storage.0.catalog.recover(records)).await
-            };
-            match recovering.await {
-                Ok(false) => {}
-                Ok(true) => {
-                    tracing::warn!(worker = holder.name, "the catalog has been recovered");
-                    return Ok(true);
-                }
-                Err(error) => {
-                    failure.get_or_insert(error.with_detail(format!("It is on {}.", holder.name)));
+        let own = self.blocking(|it| it.0.catalog.commit_history()).await?;
+        let (mut found, mut failure) = (Vec::<ReplicaContents>::new(), None);
+        for (head, holder) in heads {
+            let lacks_it = |history: &History| !history.epochs.account_for(*head);
+            if lacks_it(&own) && found.iter().all(|it| lacks_it(&it.history)) {
+                match self.read_replica(holder).await {
+                    Ok(contents) => found.push(contents),
+                    Err(error) => {
+                        let place = format!("It is on {}.", holder.name);
+                        failure.get_or_insert(error.with_detail(place));
+                    }
                 }
             }
         }
-        failure.map_or(Ok(false), Err)
+        let all = found.iter().map(|it| &it.history).collect_vec();
+        let held = |worker: &str| self.0.disk_registry.borrow().last_commit_of(worker);
+        let holders = |at: usize| {
+            let is_its = |head| all[at].is_followed(&own, Some(head));
+            heads.iter().filter(|it| is_its(it.0)).map(|it| &it.1.name).sorted().join(", ")
+        };
+        let at = match History::foremost(&all, held)[..] {
+            _ if all.is_empty() => return failure.map_or(Ok(false), Err),
+            [only] => only,
+            _ => return Err(replicas_have_parted((0..all.len()).map(holders))),
+        };
+        let has_moved = self.blocking(|it| it.0.catalog.has_moved()).await?;
+        let is_empty = |worker: &str| {
+            let disk_registry = self.0.disk_registry.borrow();
+            let disk = disk_registry.disk_of(worker);
+            disk.is_some_and(|it| it.is_heard() && it.replica.last_commit.is_none())
+        };
+        let (standing, workers) =
+            (all[at].standing_of(&own, has_moved, held, is_empty), holders(at));
+        let replica = found.swap_remove(at);
+        let recovering = self.blocking(move |it| it.0.catalog.recover(&replica, standing));
+        let has_changed =
+            recovering.await.map_err(|it| it.with_detail(format!("It is on {workers}.")))?;
+        if has_changed {
+            tracing::warn!(workers, "the catalog has been recovered");
+        }
+        Ok(has_changed)
     }
 
-    async fn await_reconciled(&self) {
+    pub(super) async fn read_replica(&self, holder: &Holder) -> Result<ReplicaContents> {
+        let pieces = self.0.workers.read(holder, FileRequest::ReadReplica);
+        let records = pieces.map_ok(Vec::from).try_concat().await?;
+        self.blocking(|storage| storage.0.catalog.open_replica(records)).await
+    }
+
+    pub(super) async fn await_joining_disks(&self) {
+        let none = |it: &DiskRegistry| !it.members.values().any(|it| it.live && it.is_coming());
+        self.await_disk_registry(FOR_LATE_WORKERS, none).await;
+    }
+
+    pub(super) async fn await_reconciled(&self) {
         self.0.round_wanted.notify_one();
         let all = |it: &DiskRegistry| it.members.values().all(|it| it.reconciled || !it.live);
         self.await_disk_registry(FOR_A_ROUND, all).await;
     }
+}
+
+/// `holders` names the workers of each history.
+fn replicas_have_parted(mut holders: impl Iterator<Item = String>) -> Error {
+    let message = "the histories of the replicas have parted, and all are kept";
+    Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+        .with_detail(format!("One is on {}.", holders.join(". Another is on ")))
+        .with_hint(
+            "Stop the workers whose history you do not want, such as those of a backup's trial. Then \
+             restart the coordinators, and try again.",
+        )
 }

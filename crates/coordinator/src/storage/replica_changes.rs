@@ -43,11 +43,18 @@ impl Storage {
         }
     }
 
-    /// Keeps a replica that drains from leaving before it has had the chance to hand over.
+    /// Keeps a replica that drains from leaving before it has had the chance to hand over, and
+    /// while it would take the quorum with it.
     fn hold_replicas(&self, set: &ReplicaSet) {
+        let candidates = self.candidates(set, None);
         let held = {
             let disk_registry = self.0.disk_registry.borrow();
-            let may_leave = |it: &Member| it.draining && it.is_reviewed;
+            let is_coming = |it: &str| disk_registry.disk_of(it).is_some_and(Member::is_coming);
+            let is_awaited = set.awaits_handover(&candidates, is_coming);
+            let may_leave = |it: &Member| {
+                let is_of_no_help = it.has_failed() || it.ahead.is_some();
+                it.draining && (is_of_no_help || it.is_reviewed && !is_awaited)
+            };
             let held = set.workers().filter(|it| !disk_registry.disk_of(it).is_some_and(may_leave));
             held.map(str::to_owned).collect()
         };
@@ -87,14 +94,19 @@ impl Storage {
                     clock::timeout(FOR_A_SLOW_REPLICA, waiting).await;
                 }
             }
-            let next =
-                set.next(&self.candidates(&set, last)).or_else(|| self.without_removed(&set));
-            let Some(next) = next.filter(|_| may_change) else {
+            if let Some(rest) = self.without_removed(&set).filter(|_| may_change) {
+                self.blocking(move |it| it.0.catalog.force_replica_set(&set, &rest)).await?;
+                continue;
+            }
+            let Some(next) = set.next(&self.candidates(&set, last)).filter(|_| may_change) else {
                 if last.is_none_or(|last| self.is_on_a_quorum(last, &set)) {
                     self.blocking(move |it| it.record_locally(last)).await?;
                 }
                 return self.shorten_replicas(&set).await;
             };
+            if !self.rules_out_a_second_primary().await {
+                return Ok(());
+            }
             let workers = next.members.iter().map(|it| &it.worker).join(", ");
             let is_final = next.previous.is_empty();
             if self.blocking(move |it| it.0.catalog.change_replica_set(&set, &next)).await?
@@ -109,12 +121,16 @@ impl Storage {
 
     /// `pivotwell cluster` may be started with fewer workers than before. That is the administrator's
     /// word that the others are gone. It numbers its workers from `worker-0`.
+    pub(super) fn is_removed(&self, worker: &str) -> bool {
+        let number = worker.strip_prefix("worker-").and_then(|it| it.parse::<usize>().ok());
+        number.zip(self.0.cluster_workers).is_some_and(|(number, count)| number >= count)
+    }
+
     fn without_removed(&self, set: &ReplicaSet) -> Option<ReplicaSet> {
-        let (count, disk_registry) = (self.0.cluster_workers?, self.0.disk_registry.borrow());
-        let number = |worker: &str| worker.strip_prefix("worker-")?.parse::<usize>().ok();
+        let disk_registry = self.0.disk_registry.borrow();
         let serves_or_is_removed = |worker| match disk_registry.disk_of(worker) {
             Some(member) => member.serves(),
-            None => number(worker).is_some_and(|it| it >= count),
+            None => self.is_removed(worker),
         };
         let present = disk_registry.members.values().filter(|it| it.serves());
         let present = Vec::from_iter(present.map(|it| Replica::from(&*it.holder)));

@@ -20,8 +20,9 @@ use pivotwell_protocol::{
     SqlState, Urgency,
 };
 use pivotwell_replication::{
-    DiskState, Epochs, Fate, FileState, Plan, Presence, ReplicaSet, Survey, Transfer,
+    DiskState, Epochs, Fate, FileState, LocalRecord, Plan, Presence, ReplicaSet, Survey, Transfer,
 };
+use pivotwell_transport::flight::stuck;
 
 use super::Storage;
 use super::disk_registry::{DiskRegistry, MOST_MISSED_INVENTORIES, Member};
@@ -37,6 +38,8 @@ const EXCLUDED: Duration = Duration::from_secs(2);
 const BETWEEN_SALVAGES: Duration = Duration::from_secs(60);
 /// A round waits this long for any disk, whatever else it has to do.
 const FOR_A_SLOW_DISK: Duration = Duration::from_secs(3);
+/// While copies are being made, a round waits only this long for a disk that has already failed.
+const FOR_A_FAILED_DISK: Duration = Duration::from_millis(100);
 
 struct Pause {
     least: Duration,
@@ -58,7 +61,9 @@ struct Asked {
     /// Their workers have said that they cannot list them.
     unreadable: BTreeSet<DiskId>,
     /// They were waited for in vain.
-    unanswered: BTreeSet<DiskId>,
+    unanswered: BTreeMap<DiskId, Error>,
+    /// They may have a file's last copy. `None` if this round has not looked.
+    last_holders: Option<BTreeSet<DiskId>>,
 }
 
 /// What is left to do once the catalog has been changed.
@@ -82,8 +87,9 @@ struct Call {
 
 impl Storage {
     pub(super) async fn run_rounds(self) {
+        let mut is_copying = false;
         loop {
-            let cost = self.round().await.unwrap_or_else(|error| {
+            let cost = self.round(&mut is_copying).await.unwrap_or_else(|error| {
                 tracing::warn!(%error, "stored files could not be looked after");
                 Duration::ZERO
             });
@@ -96,27 +102,33 @@ impl Storage {
         }
     }
 
-    /// Returns how long it computed for.
-    async fn round(&self) -> Result<Duration> {
+    /// Returns how long it computed for. It tells the next round whether it `is_copying`.
+    async fn round(&self, is_copying: &mut bool) -> Result<Duration> {
         let (proven, keeper) = (self.0.catalog.proven_period(), self.is_keeper());
         let preparing = self.blocking(move |storage| {
             let members = storage.record_disks()?;
             storage.list_open_writes()?;
-            Ok((members, storage.prepare_round(keeper)?))
+            Ok((members, storage.prepare_round(keeper)?, storage.0.catalog.manifests()?))
         });
-        let (members, revision) = preparing.await?;
+        let (members, revision, manifests) = preparing.await?;
         let underway = self.0.underway.lock().clone();
-        let request = FileRequest::Inventory { fence: keeper };
+        let hurries = std::mem::replace(is_copying, !underway.is_empty());
         let asking =
             members.iter().filter(|(_, member)| member.live).map(async |(&disk, member)| {
-                (disk, self.ask_in_round(&member.holder, request.clone()).await)
+                let asking = self.take_inventory(&member.holder, keeper, &manifests);
+                match hurries && member.has_failed() {
+                    true => (disk, clock::timeout(FOR_A_FAILED_DISK, asking).await.flatten()),
+                    false => (disk, asking.await),
+                }
             });
         let (mut inventories, mut unreadable, mut unanswered) =
-            <(BTreeMap<_, _>, BTreeSet<_>, BTreeSet<_>)>::default();
+            <(BTreeMap<_, _>, BTreeSet<_>, BTreeMap<_, _>)>::default();
         for (disk, answer) in join_all(asking).await {
             match answer {
                 Some(Ok(FileReply::Inventory(it))) => drop(inventories.insert(disk, it)),
-                Some(Err(error)) if says_nothing_of_the_disk(&error) => _ = unanswered.insert(disk),
+                Some(Err(error)) if says_nothing_of_the_disk(&error) => {
+                    _ = unanswered.insert(disk, error)
+                }
                 Some(_) => _ = unreadable.insert(disk),
                 None => {}
             }
@@ -130,12 +142,13 @@ impl Storage {
             inventories,
             unreadable,
             unanswered,
+            last_holders: None,
         };
         let began = Instant::now();
         let Errands { commit, calls, transfers, more } =
             self.blocking(|it| it.decide(asked)).await?;
         let cost = began.elapsed();
-        if !calls.is_empty() {
+        if !calls.is_empty() && self.rules_out_a_second_primary().await {
             // No disk hears of a commit, or deletes a file on its strength, before a quorum has it.
             let set = self.replica_set().await?;
             let replicating = async |commit| {
@@ -147,6 +160,7 @@ impl Storage {
                 join_all(calls.into_values().map(|call| self.make_call(call, &remember))).await;
             }
         }
+        *is_copying |= more || !transfers.is_empty();
         for (transfer, target, file) in transfers {
             self.0.underway.lock().insert(transfer);
             tokio::spawn(self.clone().transfer(transfer, target, file));
@@ -155,6 +169,28 @@ impl Storage {
             self.0.round_wanted.notify_one();
         }
         Ok(cost)
+    }
+
+    /// The disk first takes back those of the catalog's files that another catalog had it set aside.
+    async fn take_inventory(
+        &self,
+        holder: &Holder,
+        fence: bool,
+        manifests: &Manifests,
+    ) -> Option<Result<FileReply>> {
+        let ask = || self.ask_in_round(holder, FileRequest::Inventory { fence });
+        let answer = ask().await;
+        if let Some(Ok(FileReply::Inventory(Inventory { set_aside, .. }))) = &answer
+            && !set_aside.is_empty()
+        {
+            let named = manifests.tables.values().flat_map(|it| it.entries()).map(|it| it.id);
+            let wanted = named.filter(|id| set_aside.contains(id)).collect_vec();
+            if !wanted.is_empty() {
+                self.ask_in_round(holder, FileRequest::TakeBack(wanted)).await;
+                return ask().await;
+            }
+        }
+        answer
     }
 
     /// `None` if the disk is slow to answer while another has come or gone, or waits to join. So one
@@ -194,7 +230,9 @@ impl Storage {
         let manifests = catalog.manifests()?;
         self.note_answers(&mut asked, &epochs);
         let set = catalog.replica_set()?;
-        if self.worker_ahead().is_some() || recorded.is_some_and(|it| !epochs.know(it)) {
+        if self.worker_ahead().is_some()
+            || recorded.is_some_and(|it| LocalRecord::is_ahead(it, &epochs))
+        {
             self.note_reconciled(&asked, &manifests, &set);
             return Ok(Errands::default());
         }
@@ -203,11 +241,15 @@ impl Storage {
         let (entries, files): (Vec<_>, Vec<_>) =
             file_states(&manifests, &epochs, asked.revision).unzip();
         let survey = Survey { disks: &disks, files: &files, underway: &asked.underway };
-        let plan = pivotwell_replication::plan(&survey);
+        let mut plan = pivotwell_replication::plan(&survey);
+        let is_any_retiring = disks.values().any(|disk| disk.retiring);
+        asked.last_holders = is_any_retiring.then(|| pivotwell_replication::last_holders(&survey));
         self.record(&plan, &entries, &asked, &manifests, &set)?;
         self.note_reconciled(&asked, &*catalog.manifests()?, &set);
         errands.more = !plan.relistings.is_empty();
         if asked.keeper {
+            errands.commit =
+                self.fence_writers(&mut plan.strays, &epochs, &manifests, &set)?.or(errands.commit);
             errands.add_removals(&plan, &epochs);
             errands.transfers = self.routes(&plan, &entries, &manifests);
             errands.transfers.extend(self.salvages(&survey, &entries, &manifests));
@@ -229,24 +271,30 @@ impl Storage {
                 let same_run = asked.members.get(disk).is_some_and(|it| it.run == member.run);
                 let Some(inventory) = asked.inventories.get(disk).filter(|_| same_run) else {
                     member.missed_since.get_or_insert_with(Instant::now);
-                    member.ahead.take_if(|commit| epochs.know(*commit));
                     let before = asked.members.get(disk);
                     let stayed = before.is_some_and(|it| it.live && it.changes == member.changes);
-                    let missed = asked.unreadable.contains(disk) || asked.unanswered.contains(disk);
+                    let unanswered = asked.unanswered.get(disk);
+                    let missed = asked.unreadable.contains(disk) || unanswered.is_some();
+                    if missed {
+                        member.is_unreachable = unanswered.is_some_and(|it| *it != stuck());
+                    }
                     if stayed && missed && !member.has_failed() {
                         member.inventories_missed = match asked.unreadable.contains(disk) {
                             true => MOST_MISSED_INVENTORIES,
                             false => member.inventories_missed + 1,
                         };
                         if member.has_failed() {
-                            tracing::error!(worker = member.holder.name, "a disk has failed");
+                            let worker = &member.holder.name;
+                            match member.is_unreachable {
+                                true => tracing::warn!(worker, "a worker answers no call"),
+                                false => tracing::error!(worker, "a disk has failed"),
+                            }
                             member.changes += 1;
                             disk_registry.version += 1;
                         }
                     }
                     continue;
                 };
-                member.note_ahead(epochs.first_unknown(&inventory.replica), &self.0.catalog);
                 disk_registry.version += u64::from(member.has_failed());
                 // A record that was sent meanwhile has brought a later answer.
                 if member.replica == asked.members[disk].replica {
@@ -257,6 +305,8 @@ impl Storage {
             let current =
                 |disk: &DiskId| asked.members[disk].run == disk_registry.members[disk].run;
             asked.inventories.retain(|disk, _| current(disk));
+            let answers = |disk| asked.inventories.get(&disk).map(|it| &it.replica);
+            disk_registry.compare(answers, epochs, &self.0.catalog);
             asked.members = disk_registry.members.clone();
         });
     }
@@ -274,7 +324,15 @@ impl Storage {
                 }
             }
         }
+        // By name, since a worker may have come back without the disk that has the copy.
+        let name_of = |disk| {
+            let known = || manifests.disks.get(disk).map(|it| &it.holder);
+            asked.members.get(disk).map(|it| &it.holder).or_else(known).map(|it| &it.name)
+        };
+        let last_holders: Option<BTreeSet<_>> =
+            asked.last_holders.as_ref().map(|disks| disks.iter().filter_map(name_of).collect());
         self.0.disk_registry.send_modify(|disk_registry| {
+            disk_registry.zones_needed = super::zones::needed(&asked.members, manifests, set);
             for (disk, member) in &mut disk_registry.members {
                 member.former_name = asked.former_name(&member.holder, manifests, set);
                 let answered =
@@ -285,8 +343,10 @@ impl Storage {
                     self.0.review_wanted.notify_one();
                     disk_registry.version += 1;
                 }
-                member.retiring = manifests.disks.get(disk).is_some_and(|known| known.retiring);
-                member.is_needed = held.contains_key(disk) || set.contains(&member.holder.name);
+                member.retiring = manifests.is_retiring(&member.holder);
+                member.is_needed = held.contains_key(disk)
+                    || set.contains(&member.holder.name)
+                    || last_holders.as_ref().is_none_or(|it| it.contains(&member.holder.name));
                 (member.files, member.bytes) = held.get(disk).copied().unwrap_or_default();
             }
         });
@@ -300,7 +360,7 @@ impl Storage {
         let all: BTreeSet<_> = members.keys().chain(manifests.disks.keys()).collect();
         let states = all.into_iter().map(|disk| {
             let (member, known) = (members.get(disk), manifests.disks.get(disk));
-            let name = member.map(|it| &it.holder.name).or(known.map(|it| &it.holder.name));
+            let holder = member.map(|it| &it.holder).or(known.map(|it| &it.holder));
             let missed_since = member.and_then(|it| it.missed_since).unwrap_or(self.0.started);
             let presence = match inventories.get_mut(disk) {
                 Some(it) => {
@@ -308,12 +368,12 @@ impl Storage {
                     Presence::Present(Inventory { copies, ..it.clone() })
                 }
                 // Its worker has come back with another disk.
-                None if name.is_some_and(|name| in_use.contains(name)) => Presence::Gone,
+                None if holder.is_some_and(|it| in_use.contains(&it.name)) => Presence::Gone,
                 None if unreadable.contains(disk) => Presence::Gone,
                 None if missed_since.elapsed() < self.0.repair_after => Presence::Away,
                 None => Presence::Gone,
             };
-            let retiring = known.is_some_and(|known| known.retiring);
+            let retiring = holder.is_some_and(|it| manifests.is_retiring(it));
             let failed =
                 member.and_then(|it| it.failed_at).is_some_and(|at| at.elapsed() < EXCLUDED);
             let failing = failed || member.is_some_and(|it| it.draining);
@@ -459,7 +519,9 @@ impl Errands {
         let commit = epochs.last_commit();
         let calls = asked.inventories.iter().map(|(&disk, inventory)| {
             let (holder, known) = (asked.members[&disk].holder.clone(), &inventory.replica);
-            let is_behind = known.last_commit < commit || known.is_suspect();
+            let is_behind = known.last_commit < commit
+                || known.is_suspect()
+                || known.was_away && commit.is_some();
             let (delete, set_aside) = Default::default();
             (disk, Call { holder, inventory: inventory.serial, is_behind, delete, set_aside })
         });
@@ -496,13 +558,14 @@ fn file_states<'a>(
     epochs: &'a Epochs,
     revision: u64,
 ) -> impl Iterator<Item = ((i64, &'a Entry), FileState<'a>)> {
+    let staying_workers = manifests.staying_workers();
     manifests.tables.iter().flat_map(move |(&table, manifest)| {
         let oldest_read = epochs.oldest_read(table);
         manifest.entries().map(move |entry| {
             let state = FileState {
                 id: entry.id,
                 size: entry.description.size,
-                copies: manifest.layout.copies,
+                copies: manifest.copies_of(entry, staying_workers),
                 holders: &entry.holders,
                 tended: entry.changed <= revision,
                 // A write may yet commit with the holders that it knows of.

@@ -25,7 +25,7 @@ use super::reading::holders_of;
 use super::{Storage, zones};
 
 /// A write waits this long for a worker that it cannot do without. It waits longer for one that is
-/// still connected, and if there is none at all.
+/// still connected, for a second zone, and if there is none at all.
 const FOR_A_WORKER: Duration = Duration::from_secs(15);
 const FOR_A_SILENT_WORKER: Duration = Duration::from_secs(45);
 /// A try counts as no longer than this, since the coordinator itself may have stood still.
@@ -106,7 +106,8 @@ impl Storage {
 impl DiskRegistry {
     /// How long a write waits for a worker that it cannot do without.
     fn patience(&self) -> Duration {
-        match self.writable().is_empty() || self.members.values().any(Member::is_coming) {
+        let is_any_coming = self.members.values().any(Member::is_coming);
+        match self.writable().is_empty() || is_any_coming || self.lacks_a_zone() {
             true => FOR_A_SILENT_WORKER,
             false => FOR_A_WORKER,
         }
@@ -124,10 +125,9 @@ impl DiskRegistry {
             let names: HashSet<_> = staying.map(|it| &it.holder.name).collect();
             names.difference(&joined).count()
         };
+        let may_be_enough = || expected + to_join() >= copies || self.lacks_a_zone();
         match self.writable().len() {
-            few if few == 0 || few < copies && expected + to_join() >= copies => {
-                waited < self.patience()
-            }
+            few if few == 0 || few < copies && may_be_enough() => waited < self.patience(),
             some => (some < copies || 2 * some < expected) && waited < FOR_MOST_WORKERS,
         }
     }
@@ -161,10 +161,13 @@ impl Write {
     /// After [`lost_file`] the write can only start over.
     pub async fn secure(&self, files: &[WrittenFile]) -> Result<Vec<WrittenFile>> {
         let (mut secured, mut waited) = (files.to_vec(), Duration::ZERO);
+        let mut patience = Duration::ZERO;
         loop {
             let began = Instant::now();
             let Err(error) = self.try_to_secure(&mut secured).await else { return Ok(secured) };
-            let is_late = waited > self.storage.0.disk_registry.borrow().patience();
+            // It does not shrink when the first of the awaited workers is back.
+            patience = patience.max(self.storage.0.disk_registry.borrow().patience());
+            let is_late = waited > patience;
             if error == lost_file() || is_late && error.state == SqlState::IO_ERROR {
                 return Err(self.excuse_loss().await);
             } else if is_late || error.state == SqlState::DISK_FULL {
@@ -234,7 +237,10 @@ impl Write {
             }
             stored.holders.retain(|it| has(it) == Some(true));
             from.holders.clone_from(&stored.holders);
-            if stored.holders.is_empty() {
+            // With no worker at all, it is this coordinator that is cut off.
+            if stored.holders.is_empty() && disks.is_empty() {
+                return Err(too_few_workers(&self.target.table, self.target.copies, 0));
+            } else if stored.holders.is_empty() {
                 let message = format!("no copy of {} can be reached", source.location);
                 return Err(Error::new(SqlState::IO_ERROR, message));
             }

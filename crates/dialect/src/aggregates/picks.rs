@@ -13,7 +13,6 @@ use datafusion::arrow::compute::{partition, take};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::common::{Result, ScalarValue, internal_err};
-use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature, Volatility,
@@ -21,6 +20,7 @@ use datafusion::logical_expr::{
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::Literal;
 
+use super::ARRAY_AGG;
 use crate::functions::{discrete_rank, for_sorting, key_of, of_keyed};
 
 /// `__pick(value, fraction, descends, …)` lists a pick for each pair of further arguments. One with a
@@ -114,12 +114,12 @@ impl AggregateUDFImpl for Picking {
     }
 
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
-        array_agg_udaf().state_fields(call)
+        ARRAY_AGG.state_fields(call)
     }
 
     fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         let picks = Picks::of(call.exprs)?;
-        Ok(Box::new(Lists { picks, lists: array_agg_udaf().accumulator(call)? }))
+        Ok(Box::new(Lists { picks, lists: ARRAY_AGG.accumulator(call)? }))
     }
 
     fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
@@ -131,7 +131,7 @@ impl AggregateUDFImpl for Picking {
         call: AccumulatorArgs,
     ) -> Result<Box<dyn GroupsAccumulator>> {
         let picks = Picks::of(call.exprs)?;
-        Ok(Box::new(Lists { picks, lists: array_agg_udaf().create_groups_accumulator(call)? }))
+        Ok(Box::new(Lists { picks, lists: ARRAY_AGG.create_groups_accumulator(call)? }))
     }
 }
 

@@ -206,6 +206,9 @@ impl Parts<'_, '_> {
             Sql::Identifier(name) if name.quote_style != Some(BOUND) => {
                 return self.path(&[name], vec![]);
             }
+            Sql::Collate { expr, collation } if collation.to_string() == "\"C\"" => {
+                return Ok(Sql::Nested(expr));
+            }
             Sql::CompoundIdentifier(names) => return self.path(&names, vec![]),
             Sql::CompoundFieldAccess { root, access_chain } => {
                 let mut names = match *root {

@@ -12,9 +12,7 @@ use datafusion::common::{
     Column, DFSchema, NullHandling, RecursionUnnestOption, Result, UnnestOptions, not_impl_err,
 };
 use datafusion::functions_aggregate::expr_fn::count;
-use datafusion::logical_expr::builder::{
-    add_group_by_exprs_from_dependencies, unnest_with_options,
-};
+use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::utils::{
     find_aggregate_exprs, find_window_exprs, grouping_set_to_exprlist,
 };
@@ -193,7 +191,7 @@ impl Output {
                 keys.push(key);
             }
         }
-        let mut decided = self.decided_by(&keys)?;
+        let mut decided = self.decided_by(&keys);
         let mut read = vec![];
         let named: Vec<_> = keys.iter().flat_map(keys_in).collect();
         for expr in self.exprs().filter(|_| !decided.is_empty()) {
@@ -212,7 +210,7 @@ impl Output {
     }
 
     /// The columns that have one value in each group.
-    fn decided_by(&self, keys: &[Expr]) -> Result<Vec<Expr>> {
+    fn decided_by(&self, keys: &[Expr]) -> Vec<Expr> {
         let of_every_set = |key: &Expr| match key {
             Expr::GroupingSet(GroupingSet::GroupingSets(sets)) => {
                 let is_common = |it: &&Expr| sets.iter().all(|set| set.contains(it));
@@ -222,14 +220,10 @@ impl Output {
             plain => vec![plain.clone()],
         };
         let keys: Vec<_> = keys.iter().flat_map(of_every_set).collect();
-        if keys.is_empty() {
-            return Ok(vec![]);
-        }
         let is_key = |column: &Column| keys.iter().any(|key| key.try_as_col() == Some(column));
         let tables = self.dependencies.iter().filter(|it| it.key.iter().all(is_key));
         let of_tables = tables.flat_map(|it| it.columns.iter().cloned().map(Expr::from));
-        let of_subqueries = add_group_by_exprs_from_dependencies(keys.clone(), self.plan.schema())?;
-        Ok(of_tables.chain(of_subqueries).unique().collect())
+        of_tables.unique().collect()
     }
 
     fn windows(&mut self) -> Result<()> {

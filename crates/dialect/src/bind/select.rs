@@ -24,6 +24,7 @@ use super::{Binder, syntax_error};
 use crate::algebra::filter;
 use crate::functions::{Json, NAMED_CAST, failure};
 use crate::names::{folded, of_item};
+use crate::parse::unbracketed;
 
 /// All of a `SELECT` that comes after `FROM`.
 pub struct Clauses {
@@ -336,11 +337,4 @@ fn keys_of_sets(group_by: &GroupByExpr) -> Vec<ast::Expr> {
         }
     }
     keys.into_iter().filter(|_| has_sets).unique().cloned().collect()
-}
-
-fn unbracketed(mut expr: &ast::Expr) -> &ast::Expr {
-    while let ast::Expr::Nested(inner) = expr {
-        expr = inner;
-    }
-    expr
 }

@@ -21,6 +21,10 @@ use crate::error::{raise, translate};
 
 pub const ALL: [&Function; 4] = [&VALUE_OF, &ERROR_OF, &MAY_HOLD, &CHECKED];
 
+/// The classes of errors that tell of connections, retries, resources, cancels and disks. Any other can
+/// depend on a row's values.
+const NOT_OF_A_VALUE: [&str; 5] = ["08", "40", "53", "57", "58"];
+
 /// What is asked of an expression that may fail on some rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Attempt {
@@ -88,7 +92,8 @@ impl Attempt {
             Err(raised) => raised,
         };
         let error = translate(&raised);
-        if !["21", "22"].iter().any(|class| error.state.as_str().starts_with(class)) || count == 0 {
+        if NOT_OF_A_VALUE.iter().any(|class| error.state.as_str().starts_with(class)) || count == 0
+        {
             // As it is, since it may say how to try again: with fewer rows, or with more memory.
             return Err(raised);
         }

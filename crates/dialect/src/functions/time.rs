@@ -60,6 +60,16 @@ pub static PERIOD_END: Function = LazyLock::new(|| {
     )
 });
 
+/// `__period_type(…)` is a NULL of the type in which these bounds of `OVERLAPS` meet. It is in no finished plan.
+pub static PERIOD_TYPE: Function = LazyLock::new(|| {
+    define(
+        "__period_type",
+        as_given,
+        |_| Ok(DataType::Null),
+        |_, _| plan_err!("a bound has no type"),
+    )
+});
+
 pub fn all() -> impl Iterator<Item = Arc<ScalarUDF>> {
     let named =
         OVERLOADS.chunk_by(|one, next| one.name == next.name).map(|it| function(it[0].name));
@@ -67,7 +77,7 @@ pub fn all() -> impl Iterator<Item = Arc<ScalarUDF>> {
         casts::ALL
             .into_iter()
             .chain(order::ALL)
-            .chain([&PERIOD_END])
+            .chain([&PERIOD_END, &PERIOD_TYPE])
             .map(|function| Arc::clone(function)),
     )
 }

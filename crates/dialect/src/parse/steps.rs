@@ -5,15 +5,17 @@ use std::any::TypeId;
 use std::cell::Cell;
 
 use datafusion::sql::sqlparser::ast::Expr;
-use datafusion::sql::sqlparser::dialect::{Dialect, GenericDialect};
+use datafusion::sql::sqlparser::dialect::{Dialect, GenericDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
+use super::precedence;
+
 const FREE_STEPS: usize = 20_000;
 const STEPS_A_TOKEN: usize = 4;
 
-/// The generic dialect, until it has begun too many expressions.
+/// The generic dialect with PostgreSQL's [`precedence`], until it has begun too many expressions.
 #[derive(Debug)]
 pub struct Counted {
     steps_left: Cell<usize>,
@@ -47,7 +49,16 @@ impl Dialect for Counted {
         if self.is_spent() {
             return Some(Err(ParserError::RecursionLimitExceeded));
         }
-        begins_subquery(parser).then(|| parser.parse_query().map(Expr::Subquery))
+        precedence::prefix(parser)
+            .or_else(|| begins_subquery(parser).then(|| parser.parse_query().map(Expr::Subquery)))
+    }
+
+    fn prec_value(&self, class: Precedence) -> u8 {
+        precedence::rank(class)
+    }
+
+    fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
+        precedence::of_misplaced(&parser.peek_token_ref().token).map(Ok)
     }
 
     /// The parser takes `IN ((SELECT …), 2)` for one subquery, and stumbles over its comma.
@@ -55,7 +66,7 @@ impl Dialect for Counted {
         &self,
         parser: &mut Parser,
         left: &Expr,
-        _: u8,
+        rank: u8,
     ) -> Option<Result<Expr, ParserError>> {
         let is = |at, keyword| matches!(&parser.peek_nth_token_ref(at).token, Token::Word(it) if it.keyword == keyword);
         let negated = is(0, Keyword::NOT);
@@ -63,7 +74,7 @@ impl Dialect for Counted {
         if !is(test, Keyword::IN)
             || (1..=2).any(|at| parser.peek_nth_token_ref(test + at).token != Token::LParen)
         {
-            return None;
+            return precedence::infix(parser, left, rank);
         }
         (0..test + 2).for_each(|_| parser.advance_token());
         Some(subquery_or_list(parser, Box::new(left.clone()), negated))
@@ -82,16 +93,11 @@ impl Dialect for Counted {
         true
     }
 
-    /// So that `a JOIN b JOIN c ON … ON …` joins `b` and `c` first.
-    fn supports_left_associative_joins_without_parens(&self) -> bool {
-        false
-    }
-
     // Each other that `GenericDialect` overrides, but that it runs what is in a `/*! comment */`.
     as_generic! {
         supports_unicode_string_literal supports_partition_by_after_order_by
         supports_array_join_syntax supports_group_by_expr supports_group_by_with_modifier
-        supports_connect_by supports_match_recognize
+        supports_connect_by supports_match_recognize supports_left_associative_joins_without_parens
         supports_pipe_operator supports_start_transaction_modifier
         supports_window_function_null_treatment_arg supports_dictionary_syntax
         supports_window_clause_named_window_reference supports_parenthesized_set_variables

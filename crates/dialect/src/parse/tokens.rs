@@ -7,6 +7,7 @@ use datafusion::sql::sqlparser::tokenizer::{
 };
 use pivotwell_protocol::Result;
 
+use super::precedence::{ESCAPE, NAMED};
 use super::steps::Counted;
 use crate::{limits, to_error};
 
@@ -67,7 +68,7 @@ fn read(sql: &str) -> (Vec<TokenWithSpan>, Result<()>) {
 
 pub fn respell(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     let (mut kept, mut in_query) = (Vec::with_capacity(tokens.len()), false);
-    for mut token in tokens {
+    for mut token in without_own_schema(tokens) {
         match &mut token.token {
             Token::SemiColon => in_query = false,
             Token::Word(word) if word.keyword == Keyword::SELECT => in_query = true,
@@ -76,23 +77,61 @@ pub fn respell(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
             }
             _ => {}
         }
-        if let Token::Arrow
-        | Token::LongArrow
-        | Token::HashArrow
-        | Token::HashLongArrow
-        | Token::CaretAt = token.token
-        {
-            // The parser would bind these more loosely than a comparison, and they bind as `||` does.
-            let name = Token::make_word(&token.token.to_string(), None);
-            let parts = [Token::StringConcat, name, Token::StringConcat];
-            kept.extend(parts.map(|part| TokenWithSpan::new(part, token.span)));
-            continue;
-        }
         kept.push(token);
-        respell_end(&mut kept)?;
+        respell_end(&mut kept, in_query)?;
     }
     Ok(mark_unlisted(mark_materialized(kept)))
 }
+
+pub fn keyword_of(token: &Token) -> Keyword {
+    if let Token::Word(word) = token { word.keyword } else { Keyword::NoKeyword }
+}
+
+fn is(token: &Token, name: &str) -> bool {
+    match token {
+        Token::Word(word) if word.quote_style.is_some() => word.value == name,
+        Token::Word(word) => word.value.eq_ignore_ascii_case(name),
+        _ => false,
+    }
+}
+
+/// Drops `pg_catalog.` before a function, a type, an operator or a collation, all of which are in no
+/// other schema. A relation keeps it, or it would be looked for in `public` too.
+fn without_own_schema(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    use Keyword::*;
+    let token = |at: usize| tokens.get(at).map_or(&Token::EOF, |it| &it.token);
+    let is_needless = |at: usize| {
+        let (earlier, before) = (token(at.wrapping_sub(2)), token(at.wrapping_sub(1)));
+        match (before, keyword_of(before), token(at + 3)) {
+            // The bracket after such a relation lists its columns.
+            (_, ANALYZE | COPY | EXISTS | INSERT | INTO | OVERWRITE | REFERENCES | TABLE, _) => {
+                false
+            }
+            (Token::Period, ..) => false,
+            // A column of one of its views, which are written out under their bare names.
+            (.., Token::Period) => token(at + 2).to_string().to_lowercase().starts_with("pg_"),
+            (.., Token::LParen | Token::SingleQuotedString(_)) => true,
+            (Token::DoubleColon, ..) | (_, AS | COLLATE, _) => true,
+            (Token::LParen, ..) => is(earlier, "operator"),
+            (_, FROM, _) => false,
+            // The type in the definition of a column.
+            (Token::Word(_), ..) => matches!(earlier, Token::LParen | Token::Comma),
+            _ => false,
+        }
+    };
+    let mut is_kept = vec![true; tokens.len()];
+    for at in 0..tokens.len() {
+        if is(token(at), "pg_catalog") && *token(at + 1) == Token::Period && is_needless(at) {
+            is_kept[at..at + 2].fill(false);
+        }
+    }
+    let mut is_kept = is_kept.into_iter();
+    tokens.retain(|_| is_kept.next() == Some(true));
+    tokens
+}
+
+/// The type of the cast that stands for one of the [`COLLATIONS`]. The parser reads no `COLLATE` after a cast.
+pub const COLLATED: &str = "\0collated";
 
 /// The one column of an `INSERT` that lists none, if a bracket begins its query. The parser would take
 /// that bracket for the list, unless `SELECT` follows.
@@ -160,28 +199,25 @@ fn is_foreign(keyword: Keyword) -> bool {
         || matches!(keyword, SAMPLE | SETTINGS | SORT | START | TOP | VIEW)
 }
 
-/// What `pg_catalog` has is found without naming it, a hint is dropped, `ISNULL` is no alias, a frame's offset is a
-/// constant, and an empty list is an empty subquery.
-fn respell_end(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
-    let is = |token: &Token, text: &str| match token {
-        Token::Word(word) if word.quote_style.is_some() => word.value == text,
-        Token::Word(word) => word.value.eq_ignore_ascii_case(text),
-        _ => false,
-    };
+/// A hint is dropped, `ISNULL` is no alias, a frame's offset is a constant, and an empty list is an empty subquery.
+fn respell_end(tokens: &mut Vec<TokenWithSpan>, in_query: bool) -> Result<()> {
     let count = tokens.len();
     let back = |by: usize| count.checked_sub(by).map_or(&Token::EOF, |at| &tokens[at].token);
     match [back(4), back(3), back(2), back(1)] {
-        [.., schema, Token::Period] if is(schema, "pg_catalog") => tokens.truncate(count - 2),
         [.., collate, name]
             if is(collate, "collate") && COLLATIONS.iter().any(|it| is(name, it)) =>
         {
-            tokens.truncate(count - 2);
+            tokens[count - 2].token = Token::DoubleColon;
+            tokens[count - 1].token = Token::make_word(COLLATED, Some('"'));
+            // Outside a query it may follow the type of a column, and no key can have it.
+            tokens.truncate(if in_query { count } else { count - 2 });
         }
         [operator, Token::LParen, symbol, Token::RParen]
             if is(operator, "operator") && !matches!(symbol, Token::Word(_)) =>
         {
-            tokens.swap(count - 4, count - 2);
-            tokens.truncate(count - 3);
+            tokens[count - 4].token = Token::CustomBinaryOperator(NAMED.into());
+            tokens.swap(count - 3, count - 2);
+            tokens.truncate(count - 2);
         }
         [r#as, not, hint, Token::LParen]
             if is(r#as, "as") && is(not, "not") && is(hint, "materialized") =>
@@ -223,12 +259,18 @@ fn respell_end(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
             tokens.push(unit);
             tokens[count - 4..].rotate_left(3);
         }
-        // The parser would cast the whole test.
-        [escape, constant, Token::DoubleColon, _]
-            if is(escape, "escape")
-                && (matches!(constant, Token::SingleQuotedString(_)) || is(constant, "null")) =>
+        // The parser takes only a constant for an escape, and would apply the rest to the whole test.
+        [_, escape, constant, Token::DoubleColon | Token::StringConcat]
+            if keyword_of(escape) == Keyword::ESCAPE
+                && (is(constant, "null")
+                    || matches!(
+                        constant,
+                        Token::SingleQuotedString(_)
+                            | Token::EscapedStringLiteral(_)
+                            | Token::Placeholder(_)
+                    )) =>
         {
-            tokens.truncate(count - 2);
+            tokens[count - 3].token = Token::CustomBinaryOperator(ESCAPE.into());
         }
         [_, test, Token::LParen, Token::RParen] if is(test, "in") => {
             let span = tokens[count - 1].span;

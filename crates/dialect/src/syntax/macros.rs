@@ -5,7 +5,7 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Array, BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArguments, Ident, Query,
+    Array, BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArguments, Query,
     TableFactor, Value, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
@@ -67,9 +67,7 @@ pub fn macro_names() -> impl Iterator<Item = &'static str> {
 pub fn expand(expr: &mut Expr) -> Result<()> {
     let expanded = match expr {
         Expr::Function(function) => function_call(function)?,
-        Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
-            json_operator(left, right)?
-        }
+        Expr::BinaryOp { left, op, right } => operator_call(left, op, right)?,
         Expr::Substring {
             expr,
             substring_from: Some(pattern),
@@ -92,10 +90,10 @@ pub fn expand(expr: &mut Expr) -> Result<()> {
             None
         }
         Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } => {
-            if let Expr::Array(written) = &mut **right {
-                mark_texts(&mut written.elem);
+            if quoted(right).is_some() {
+                read_array(right)?;
+                leave_items_open(right);
             }
-            read_array(right)?;
             None
         }
         Expr::Identifier(name) if name.quote_style.is_none() => {
@@ -235,19 +233,16 @@ fn each_fraction(function: &Function, is_continuous: bool) -> Result<Option<Expr
     fill(&format!("CASE WHEN {test} THEN $2 END"), &parts).map(Some)
 }
 
-/// An operator of JSON, or `^@`, has been spelled as a name between two `||`.
-fn json_operator(left: &mut Expr, right: &mut Expr) -> Result<Option<Expr>> {
-    let Expr::BinaryOp { left, right: name, .. } = left else { return Ok(None) };
-    let Expr::Identifier(Ident { value: op, quote_style: None, .. }) = name.as_ref() else {
-        return Ok(None);
-    };
-    let function = match op.as_str() {
-        "^@" => return Ok(Some(call("starts_with", vec![take(left), take(right)]))),
-        "->" | "->>" => "json_member",
-        "#>" | "#>>" => read_array(right).map(|()| "json_path")?,
+/// The operators of JSON, and `^@`.
+fn operator_call(left: &mut Expr, op: &BinaryOperator, right: &mut Expr) -> Result<Option<Expr>> {
+    use BinaryOperator::{Arrow, HashArrow, HashLongArrow, LongArrow, PGStartsWith};
+    let function = match op {
+        PGStartsWith => return Ok(Some(call("starts_with", vec![take(left), take(right)]))),
+        Arrow | LongArrow => "json_member",
+        HashArrow | HashLongArrow => read_array(right).map(|()| "json_path")?,
         _ => return Ok(None),
     };
-    Ok(Some(json_part(function, take(left), take(right), op.ends_with(">>"))))
+    Ok(Some(json_part(function, take(left), take(right), matches!(op, LongArrow | HashLongArrow))))
 }
 
 fn json_part(function: &str, document: Expr, steps: Expr, as_text: bool) -> Expr {
@@ -274,18 +269,11 @@ pub fn quoted(expr: &Expr) -> Option<&str> {
     }
 }
 
-/// An array of quoted constants is one of `text`. Its items must stay that when `= ANY` becomes `IN`, whose
-/// constants take the type of what is looked up.
-fn mark_texts(items: &mut Vec<Expr>) {
-    let text = |item: &Expr| {
-        let constant = match item {
-            Expr::Cast { expr, data_type: DataType::Text, .. } => expr,
-            other => other,
-        };
-        quoted(constant).map(|_| super::typed_as(constant.clone(), crate::BaseType::Text.into()))
-    };
-    if let Some(texts) = items.iter().map(text).collect() {
-        *items = texts;
+/// The items of `= ANY ('{a,b}')` take the type of what is looked up. Those of `ARRAY['a', 'b']` are `text`.
+fn leave_items_open(list: &mut Expr) {
+    let Expr::Array(list) = list else { return };
+    for item in list.elem.iter_mut().filter(|it| quoted(it).is_some()) {
+        *item = super::typed_as(take(item), crate::BaseType::Unknown.into());
     }
 }
 

@@ -12,7 +12,7 @@ use pivotwell_visit::visit_expressions;
 use super::exprs::is_quoted;
 use super::exprs::{binary, call, unnamed};
 use super::tables::all_of;
-use crate::functions::{ROW, TO_CHARACTER};
+use crate::functions::{OF_ARRAY, ROW, TO_CHARACTER};
 
 /// Where rows are compared, `ROW(a, b)` is `(a, b)`. The planner would make a struct of it, whose
 /// NULLs compare as values.
@@ -157,7 +157,10 @@ fn is_of_numbers(operand: &Expr, items: &[Expr]) -> bool {
 pub fn membership(operand: Box<Expr>, set: Expr, negated: bool) -> Result<Expr> {
     match set {
         Expr::Subquery(subquery) => in_subquery(*operand, subquery, negated),
-        Expr::Array(array) => Ok(Expr::InList { expr: operand, list: array.elem, negated }),
+        Expr::Array(mut array) => {
+            array.elem.push(call(OF_ARRAY.name(), vec![Expr::value(Value::Null)]));
+            Ok(Expr::InList { expr: operand, list: array.elem, negated })
+        }
         other => Err(Error::internal(format!("{other} is not a set"))),
     }
 }

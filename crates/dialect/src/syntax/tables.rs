@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use pivotwell_protocol::Error;
-use pivotwell_visit::{Visit, visit_expressions};
+use pivotwell_visit::{Visit, visit_expressions, visit_relations};
 
 use super::exprs::{call, reads_column, unnamed};
 use super::macros::quoted;
@@ -79,7 +79,7 @@ pub fn as_unnest(table: &mut TableFactor, series: SeriesColumn) {
         let mut alias = alias.take().or(function.map(called));
         if let Some(alias) = alias.as_mut().filter(|it| it.columns.is_empty())
             && is_of_json
-            && series == SeriesColumn::Alias
+            && series != SeriesColumn::Value
         {
             alias.columns.push(TableAliasColumnDef::from_name("value"));
         }
@@ -226,26 +226,29 @@ pub fn read_step(step: &mut Expr) {
 /// What the column of a function is called, where its alias lists none.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SeriesColumn {
-    /// As in PostgreSQL: by the alias, or `value` for the elements of JSON.
+    /// As in PostgreSQL: by the alias or else the function, or `value` for the elements of JSON.
+    Function,
+    /// The same, but that of a series without an alias is `value`, as in DataFusion.
     Alias,
     /// The other way round, as it once was. It is for the statements that have no meaning otherwise.
     Value,
 }
 
-/// In PostgreSQL the alias of a function names its one column too. That of a series without an alias
-/// stays `value`, unless the statement `names_series`.
-pub fn name_only_column(table: &mut TableFactor, series: SeriesColumn, names_series: bool) {
+/// In PostgreSQL the alias of a function names its one column too.
+pub fn name_only_column(table: &mut TableFactor, series: SeriesColumn) {
     let alias = match table {
         TableFactor::UNNEST { alias: Some(alias), array_exprs, .. } if array_exprs.len() == 1 => {
             alias
         }
         TableFactor::Table { name, args: Some(_), alias, .. }
         | TableFactor::Function { name, alias, .. }
-            if series == SeriesColumn::Alias =>
+            if series != SeriesColumn::Value =>
         {
             match (last_part(name).as_deref(), alias) {
                 (Some(SERIES | "range"), Some(alias)) => alias,
-                (Some(SERIES), missing) if names_series => missing.insert(called(SERIES.into())),
+                (Some(SERIES), missing) if series == SeriesColumn::Function => {
+                    missing.insert(called(SERIES.into()))
+                }
                 _ => return,
             }
         }
@@ -266,10 +269,29 @@ pub fn all_of(table: TableFactor) -> pivotwell_protocol::Result<Box<Query>> {
     Ok(query)
 }
 
-pub fn names_series(statement: &impl Visit) -> bool {
+impl SeriesColumn {
+    /// The readings of a statement, in the order in which they are tried. A name means what it does
+    /// in PostgreSQL if it means anything there.
+    pub fn readings(statement: &ast::Statement) -> &'static [Self] {
+        let is_series = |name: &ObjectName| match last_part(name).as_deref() {
+            Some(SERIES) => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        };
+        if reads_name(statement, SERIES) {
+            &[Self::Function, Self::Value]
+        } else if reads_name(statement, "value") && visit_relations(statement, is_series).is_break()
+        {
+            &[Self::Function, Self::Alias, Self::Value]
+        } else {
+            &[Self::Alias, Self::Value]
+        }
+    }
+}
+
+fn reads_name(statement: &impl Visit, wanted: &str) -> bool {
     let search = visit_expressions(statement, |expr| match expr {
-        Expr::Identifier(name) if folded(name) == SERIES => ControlFlow::Break(()),
-        Expr::CompoundIdentifier(parts) if parts.iter().any(|it| folded(it) == SERIES) => {
+        Expr::Identifier(name) if folded(name) == wanted => ControlFlow::Break(()),
+        Expr::CompoundIdentifier(parts) if parts.iter().any(|it| folded(it) == wanted) => {
             ControlFlow::Break(())
         }
         _ => ControlFlow::Continue(()),

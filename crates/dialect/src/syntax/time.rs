@@ -6,11 +6,12 @@ use datafusion::sql::sqlparser::ast::{
 use pivotwell_calendar::{Field, Interval, read_interval};
 use pivotwell_protocol::{Error, Result, SqlState};
 
-use super::exprs::{call, cast};
+use super::exprs::{call, cast, is_quoted};
 use super::macros::fill;
-use crate::functions::time::{PERIOD_END, round_micros};
+use crate::functions::is_internal;
+use crate::functions::time::{PERIOD_END, PERIOD_TYPE, round_micros};
 use crate::names::folded;
-use crate::parse::take;
+use crate::parse::{take, unbracketed};
 use crate::sql_type::BaseType;
 
 fn text(text: String) -> Expr {
@@ -130,11 +131,22 @@ pub fn function(name: &str, args: &mut [&mut Expr]) -> Option<Expr> {
 /// `(start, end) OVERLAPS (start, end)`. An end can be a length, or come before its start. A period
 /// that lacks one of the two still overlaps another that holds the one it has.
 pub fn overlaps(left: &[Expr], right: &[Expr]) -> Result<Expr> {
+    let is_open = |bound: &Expr| match unbracketed(bound) {
+        Expr::Value(it) if matches!(it.value, Value::Placeholder(_)) => true,
+        other => is_quoted(other),
+    };
+    let typed = left.iter().chain(right).filter(|it| !is_open(it)).cloned();
+    let like = call(PERIOD_TYPE.name(), typed.chain([Expr::value(Value::Null)]).collect());
+    let with_type = |bound: &Expr| match is_open(bound) {
+        true => fill("CASE WHEN true THEN $1 ELSE $2 END", &[bound.clone(), like.clone()]),
+        false => Ok(bound.clone()),
+    };
     let bounds = |period: &[Expr]| {
         if period.len() != 2 {
             return Err(Error::new(SqlState::SYNTAX_ERROR, "a period has a start and an end"));
         }
-        let ends = [period[0].clone(), call(PERIOD_END.name(), period.to_vec())];
+        let period = period.iter().map(with_type).collect::<Result<Vec<_>>>()?;
+        let ends = [period[0].clone(), call(PERIOD_END.name(), period)];
         let last = "CASE WHEN $1 IS NOT NULL AND $2 IS NOT NULL THEN greatest($1, $2) END";
         Ok([fill("least($1, $2)", &ends)?, fill(last, &ends)?])
     };
@@ -147,9 +159,36 @@ pub fn overlaps(left: &[Expr], right: &[Expr]) -> Result<Expr> {
 fn is_template(format: &Expr) -> bool {
     let is_field =
         |after: &str| after.starts_with(|it: char| it.is_ascii_alphabetic() || "-.:_".contains(it));
-    let format = format.to_string();
+    let format = constants_in(format).concat();
     ["YY", "DD", "HH"].iter().any(|it| format.contains(it))
         || !format.split('%').skip(1).any(is_field)
+}
+
+/// The constants that a text is chosen from or joined of. Those that it only tests or computes with are not.
+fn constants_in(text: &Expr) -> Vec<String> {
+    let parts: Vec<&Expr> = match text {
+        Expr::Value(constant) => return Vec::from_iter(constant.value.clone().into_string()),
+        Expr::TypedString(constant) => return Vec::from_iter(constant.value.clone().into_string()),
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => vec![inner],
+        Expr::BinaryOp { left, op: ast::BinaryOperator::StringConcat, right } => vec![left, right],
+        Expr::Case { conditions, else_result, .. } => {
+            conditions.iter().map(|it| &it.result).chain(else_result.as_deref()).collect()
+        }
+        // Casts and parameters have become calls of internal functions by now.
+        Expr::Function(ast::Function {
+            name, args: ast::FunctionArguments::List(list), ..
+        }) if let name = name.to_string().to_lowercase()
+            && (is_internal(&name) || matches!(&*name, "coalesce" | "concat")) =>
+        {
+            let values = list.args.iter().filter_map(|arg| match arg {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
+                _ => None,
+            });
+            values.collect()
+        }
+        _ => vec![],
+    };
+    parts.into_iter().flat_map(constants_in).collect()
 }
 
 /// Puts named arguments in their places, and 0 in the others.

@@ -180,11 +180,13 @@ pub fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<E
         widen_beside_reals(list, value, schema)?;
     }
     if call.name() == "any_item"
-        && let [Expr::ScalarFunction(list), value, Expr::Literal(symbol, _)] = &call.args[..]
+        && let [array @ Expr::ScalarFunction(list), value, Expr::Literal(symbol, _)] =
+            &call.args[..]
         && is_written_out(list)
         && !value.is_volatile()
     {
-        return any_of(value, &symbol.to_string(), list.args.clone(), schema).map(Some);
+        let items = super::text_lists::as_items_of(array, &list.args, schema)?;
+        return any_of(value, &symbol.to_string(), items, schema).map(Some);
     }
     if call.name() == "to_numeric"
         && let [value] = &mut call.args[..]

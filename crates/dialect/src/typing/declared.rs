@@ -146,6 +146,10 @@ fn of_value(value: &Expr, node: &LogicalPlan, outer: Outer) -> SqlType {
             Some(SqlType::common(results.chain([case.else_expr.as_deref().map_or(COMPUTED, of)])))
         }
         Expr::ScalarFunction(call) if let Some(first) = call.args.first() => match call.name() {
+            // `ARRAY(SELECT …)` is spelled so. Unlike a written `array_agg`, it copies its items.
+            "coalesce" if let Some(rows) = rows_of_array(first) => {
+                Some(stated(rows, 0, Some(&Scope::Rows(node.inputs(), outer))))
+            }
             "coalesce" | "greatest" | "least" | "make_array" => {
                 Some(SqlType::common(call.args.iter().map(of)))
             }
@@ -160,6 +164,13 @@ fn of_value(value: &Expr, node: &LogicalPlan, outer: Outer) -> SqlType {
         _ => of_cast(value, node),
     };
     found.unwrap_or(COMPUTED)
+}
+
+fn rows_of_array(collected: &Expr) -> Option<&LogicalPlan> {
+    let Expr::ScalarSubquery(query) = collected else { return None };
+    let mut below = std::iter::successors(Some(&*query.subquery), |it| it.inputs().pop());
+    let rows = below.find(|it| matches!(it, LogicalPlan::SubqueryAlias(_)))?;
+    rows.schema().has_column(&Column::new(Some("__rows"), "__item")).then_some(rows)
 }
 
 /// Of a written cast, which `syntax/exprs.rs` may have spelled as a call.

@@ -6,7 +6,6 @@
 
 use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
-use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::expr_fn::min;
 use datafusion::logical_expr::expr::{AggregateFunction, ScalarFunction};
@@ -19,7 +18,9 @@ use super::text::{
     collect_characters, has_own_spaces, holds_text, is_trimmed, pick_text, trimmed, width,
     with_padding,
 };
-use crate::aggregates::{SPREAD, SQUARES, SUM, ZERO_LIKE, is_exact_aggregate, spread_named};
+use crate::aggregates::{
+    ARRAY_AGG, SPREAD, SQUARES, SUM, ZERO_LIKE, is_exact_aggregate, spread_named,
+};
 use crate::algebra::{aggregate, columns, map_exprs, named, project, take};
 use crate::error::raise;
 use crate::functions::time::{
@@ -58,7 +59,7 @@ fn has_spellings(value: &Expr, schema: &DFSchema) -> bool {
     has_own_spaces(value, schema) || value.get_type(schema).is_ok_and(|it| type_has_spellings(&it))
 }
 
-fn type_has_spellings(data_type: &DataType) -> bool {
+pub fn type_has_spellings(data_type: &DataType) -> bool {
     holds_interval(data_type) || is_equal_by_key(data_type)
 }
 
@@ -288,7 +289,7 @@ fn call(call: &mut AggregateFunction, schema: &DFSchema) -> Result<Option<Finish
         params.args.split_off(1).into_iter().map(|it| it.cast_to(&DataType::Float64, schema));
     let options =
         order.map(|it| Ok(lit(it))).into_iter().chain(fraction).collect::<Result<Vec<_>>>()?;
-    (call.func, params.distinct) = (array_agg_udaf(), false);
+    (call.func, params.distinct) = (ARRAY_AGG.clone(), false);
     Ok(Some(Box::new(|list| of_list.call([vec![list], options].concat()))))
 }
 

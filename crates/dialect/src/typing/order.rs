@@ -17,26 +17,30 @@ use datafusion::functions_table::generate_series::{GenerateSeriesTable, GenericS
 use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::{
     Expr, ExprSchemable, Join, LogicalPlan, Sort, SortExpr, SubqueryAlias, TableScan, Union,
-    Unnest, WindowFrameUnits, lit, try_cast,
+    Unnest, WindowFrame, WindowFrameBound, WindowFrameUnits, lit, try_cast,
 };
-use pivotwell_visit::PlanWalks;
+use pivotwell_visit::{PlanWalks, TreeNode};
 
 use super::has_order;
 use crate::algebra::{
-    columns, contains, extend, map_exprs, map_inputs, mentions, named, project, refresh, take,
-    union, values,
+    any_node, columns, contains, extend, map_exprs, map_inputs, mentions, named, project, refresh,
+    take, union, values,
 };
-use crate::functions::ROUND_NUMBER;
+use crate::functions::{ROUND_NUMBER, ROW_ID};
 use crate::names::numbered;
 use crate::subquery::{is_outer, is_subquery};
 use crate::with::computed_once;
 
 /// An aggregate or a window whose input is typed. That input can gain columns.
 pub fn imply(node: LogicalPlan) -> Result<LogicalPlan> {
+    let node = match node {
+        LogicalPlan::Window(_) => map_exprs(node, |call| Ok(without_constant_order(call)))?,
+        other => other,
+    };
     if !node.expressions().into_iter().any(|call| open_order(&mut call.unalias()).is_some()) {
         return Ok(node);
     }
-    let search = Search { is_for_call: true, ..Search::below(&node) };
+    let search = Search { is_for_call: true, is_moved: true, ..Search::below(&node) };
     let (input, keys) = with_keys(node.inputs()[0].clone(), search)?;
     if keys.is_empty() {
         return Ok(node);
@@ -45,6 +49,26 @@ pub fn imply(node: LogicalPlan) -> Result<LogicalPlan> {
         open_order(&mut call).into_iter().for_each(|order| *order = keys.clone());
         Ok(call)
     })
+}
+
+/// All rows are peers under constant keys, and the planner gives one to a `RANGE` that has none. So a
+/// frame that ends at the peers is the whole partition.
+fn without_constant_order(mut call: Expr) -> Expr {
+    if let Expr::WindowFunction(window) = &mut call
+        && window.params.order_by.iter().all(|key| key.expr.as_literal().is_some())
+    {
+        let frame = &mut window.params.window_frame;
+        let has_no_offset =
+            |it: &WindowFrameBound| it.is_unbounded() || *it == WindowFrameBound::CurrentRow;
+        if frame.units != WindowFrameUnits::Rows {
+            if !(has_no_offset(&frame.start_bound) && has_no_offset(&frame.end_bound)) {
+                return call;
+            }
+            *frame = WindowFrame::new(None);
+        }
+        window.params.order_by.clear();
+    }
+    call
 }
 
 /// Sorts the typed rows that the client reads, if they would lose their order on the way.
@@ -98,9 +122,20 @@ fn sorted_below_items(rows: LogicalPlan, search: Search) -> Result<LogicalPlan> 
 
 /// A typed query that is computed once is stored in no order. So it yields its keys too, alike in each
 /// copy, and each reader has a sort of its own. That is dropped unless the reader needs it.
+pub fn keep_for_readers(copy: LogicalPlan) -> Result<LogicalPlan> {
+    let search = Search { numbers_rows: true, is_for_call: true, is_moved: true, is_joined: false };
+    sorted_past_mark(copy, search)
+}
+
+/// The same for a mark that is set after typing, when all calls have their keys.
 pub fn keep_past_mark(copy: LogicalPlan) -> Result<LogicalPlan> {
+    let search = Search::below(&copy);
+    sorted_past_mark(copy, search)
+}
+
+fn sorted_past_mark(copy: LogicalPlan, search: Search) -> Result<LogicalPlan> {
     let LogicalPlan::SubqueryAlias(alias) = &copy else { return Ok(copy) };
-    let (input, keys) = with_keys(take(alias.input.clone()), Search::below(&copy))?;
+    let (input, keys) = with_keys(take(alias.input.clone()), search)?;
     let (marked, keys) = aliased(input, keys, alias.alias.clone())?;
     sorted_by(keys, marked, copy)
 }
@@ -134,8 +169,8 @@ enum Moved {
 fn loses_order(plan: &LogicalPlan, moved: Moved, reader: Reader, search: Search) -> bool {
     let has_own_order = |part: &Expr| {
         let Expr::WindowFunction(call) = part else { return false };
-        let is_lost = |key: &SortExpr| moved == Moved::Joined && is_added_key(&key.expr);
-        !call.params.order_by.iter().all(is_lost) || !call.params.partition_by.is_empty()
+        let stays_sorted = !call.params.order_by.is_empty() && moved < Moved::Joined;
+        stays_sorted || !call.params.partition_by.is_empty()
     };
     let moves = match plan {
         LogicalPlan::Sort(_) => return moved > Moved::No,
@@ -161,7 +196,8 @@ fn loses_order(plan: &LogicalPlan, moved: Moved, reader: Reader, search: Search)
                 Reader::Limit if moved == Moved::No => true,
                 // One slice keeps its order, and without a sort it ends as soon as the limit is reached.
                 Reader::Limit if series.is_one_slice => moved == Moved::Joined,
-                Reader::Limit => !series.is_long,
+                // The planner ends such a sort as soon as the first slices have enough rows.
+                Reader::Limit => moved == Moved::Filtered || !series.is_long,
                 Reader::Client => !series.is_long && moved == Moved::Joined,
             };
         }
@@ -172,7 +208,7 @@ fn loses_order(plan: &LogicalPlan, moved: Moved, reader: Reader, search: Search)
 
 /// Whether its rows have the order of a recursion's rounds.
 #[recursive::recursive]
-fn reads_rounds(plan: &LogicalPlan) -> bool {
+pub fn reads_rounds(plan: &LogicalPlan) -> bool {
     match plan {
         _ if computed_once(plan).is_some() => false,
         LogicalPlan::RecursiveQuery(_) => true,
@@ -273,6 +309,8 @@ struct Search {
     /// The keys are for an aggregate or a window, which waits for all rows anyway. So any series gives its
     /// key, since it may be cut into slices, and also through joins.
     is_for_call: bool,
+    /// A call or a subquery lies above, which would mix the items of the lists of unordered rows.
+    is_moved: bool,
     /// A join lies above, through which the order of a sorted subquery is not kept.
     is_joined: bool,
 }
@@ -283,15 +321,18 @@ impl Search {
         let search = plan.apply_with_subqueries_dyn(&mut |it| {
             Ok(if mentions(it, is_outer) { Stop } else { Continue })
         });
-        Self { numbers_rows: matches!(search, Ok(Stop)), is_for_call: false, is_joined: false }
+        let numbers_rows = matches!(search, Ok(Stop));
+        Self { numbers_rows, is_for_call: false, is_moved: false, is_joined: false }
     }
 }
 
 /// The plan, and the columns that its rows are sorted by.
 #[recursive::recursive]
 fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<SortExpr>)> {
-    search.numbers_rows |= mentions(&plan, is_subquery);
-    let Search { numbers_rows, is_for_call, is_joined } = search;
+    if mentions(&plan, is_subquery) {
+        (search.numbers_rows, search.is_moved) = (true, true);
+    }
+    let Search { numbers_rows, is_for_call, is_moved, is_joined } = search;
     match plan {
         // Its copies must stay equal. If it had an order, there would be a sort above it.
         _ if computed_once(&plan).is_some() => Ok((plan, vec![])),
@@ -303,19 +344,20 @@ fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<
             let number = named(number, &key_name(&recursion.schema, 0));
             Ok(by_last_column(extend(plan, vec![number])?, true))
         }
-        LogicalPlan::Sort(mut sort) if !is_joined => {
-            let (mut added, input) = (vec![], sort.input.schema().clone());
-            for key in sort.expr.iter_mut().filter(|it| it.expr.try_as_col().is_none()) {
-                let name = key_name(&input, added.len());
-                added.push(named(std::mem::replace(&mut key.expr, name.clone().into()), &name));
-            }
-            sort.input = Arc::new(extend(take(sort.input), added)?);
-            let keys = sort.expr.clone();
-            Ok((LogicalPlan::Sort(sort), keys))
+        LogicalPlan::Sort(sort) if !is_joined => {
+            let (input, keys) = as_columns(take(sort.input), sort.expr)?;
+            Ok((LogicalPlan::Sort(Sort { expr: keys.clone(), input: input.into(), ..sort }), keys))
         }
         LogicalPlan::Filter(_) | LogicalPlan::Limit(_) | LogicalPlan::Window(_) => {
             let (input, keys) = with_keys(plan.inputs()[0].clone(), search)?;
-            Ok((refresh(map_inputs(plan, |_| Ok(input.clone()))?)?, keys))
+            let plan = refresh(map_inputs(plan, |_| Ok(input.clone()))?)?;
+            if keys.is_empty() {
+                return Ok((plan, keys));
+            }
+            // A window leaves its rows in its own order, whether that was written or implied.
+            let mut own = order_of_window(&plan);
+            own.extend(Vec::from_iter(keys.into_iter().filter(|key| !own.contains(key))));
+            as_columns(plan, own)
         }
         LogicalPlan::Subquery(mut lateral) => {
             let (input, keys) = with_keys(take(lateral.subquery), search)?;
@@ -329,7 +371,7 @@ fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<
         // A series of `integer`s is counted in `bigint`s that all fit. The narrow column is its own
         // key, so that `array_agg` of it needs no key beside each value.
         LogicalPlan::Projection(ref select)
-            if (numbers_rows || is_for_call)
+            if is_for_call
                 && let LogicalPlan::TableScan(scan) = select.input.as_ref()
                 && let Some(series) = series_of(scan)
                 && series.fits_integer
@@ -356,15 +398,21 @@ fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<
             Ok((plan, keys))
         }
         LogicalPlan::Unnest(ref items) => {
-            let (input, keys) = with_keys(take(items.input.clone()), search)?;
-            if keys.is_empty() && !(numbers_rows && has_one_row(&input)) {
-                return Ok((plan, vec![]));
+            let (mut input, mut keys) = with_keys(take(items.input.clone()), search)?;
+            match (keys.is_empty(), has_one_row(&input)) {
+                (false, _) => {}
+                (true, true) if numbers_rows || is_moved => {}
+                (true, false) if is_moved && !items.list_type_columns.is_empty() => {
+                    let name = key_name(input.schema(), 0);
+                    (input, keys) = with_row_ids(input, items.exec_columns[0].clone(), &name)?;
+                }
+                (true, _) => return Ok((plan, vec![])),
             }
             let (plan, positions) =
                 with_positions(Unnest { input: input.into(), ..items.clone() })?;
             Ok((plan, [keys, positions].concat()))
         }
-        LogicalPlan::Values(node) if numbers_rows => {
+        LogicalPlan::Values(node) if numbers_rows || is_for_call => {
             let rows = node.values.into_iter().zip(0_i64..);
             let plan = values(rows.map(|(row, at)| [row, vec![lit(at)]].concat()).collect())?;
             Ok(by_last_column(plan, true))
@@ -384,8 +432,57 @@ fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<
     }
 }
 
-/// The order of a nested loop: that of the left side, and then that of the right. Of the right side
-/// alone, only the order of a recursion is kept.
+/// Adds a column for each key that is none.
+fn as_columns(rows: LogicalPlan, mut keys: Vec<SortExpr>) -> Result<(LogicalPlan, Vec<SortExpr>)> {
+    let mut added = vec![];
+    for key in keys.iter_mut().filter(|it| it.expr.try_as_col().is_none()) {
+        let name = key_name(rows.schema(), added.len());
+        added.push(named(std::mem::replace(&mut key.expr, name.clone().into()), &name));
+    }
+    Ok((extend(rows, added)?, keys))
+}
+
+/// The order of this node's window calls, if they have no partitions.
+fn order_of_window(plan: &LogicalPlan) -> Vec<SortExpr> {
+    let LogicalPlan::Window(window) = plan else { return vec![] };
+    let orders = window.window_expr.iter().filter_map(|call| match call.clone().unalias() {
+        Expr::WindowFunction(call) if call.params.partition_by.is_empty() => {
+            Some(call.params.order_by)
+        }
+        _ => None,
+    });
+    orders.max_by_key(Vec::len).unwrap_or_default()
+}
+
+/// Gives unordered rows some order. The column that is `read` is one that is needed anyway.
+fn with_row_ids(
+    rows: LogicalPlan,
+    read: Column,
+    name: &Column,
+) -> Result<(LogicalPlan, Vec<SortExpr>)> {
+    Ok(by_last_column(extend(rows, vec![named(ROW_ID.call(vec![read.into()]), name)])?, true))
+}
+
+/// A column of the left side of which the right side makes a list and takes it apart.
+fn unnested_by_right(join: &Join) -> Option<Column> {
+    let mut found = None;
+    let _ = join.right.apply(|node| {
+        node.apply_expressions_dyn(&mut |expr| {
+            expr.apply(|part| {
+                if let Expr::OuterReferenceColumn(_, column) = part
+                    && join.left.schema().has_column(column)
+                {
+                    found = Some(column.clone());
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    });
+    found.filter(|_| any_node(&join.right, |it| matches!(it, LogicalPlan::Unnest(_))))
+}
+
+/// The order of a nested loop: that of the left side, and then that of the right. Beside a left side
+/// that has none, only a recursion and the items of that side's lists keep theirs.
 fn join_with_keys(mut join: Join, search: Search) -> Result<(LogicalPlan, Vec<SortExpr>)> {
     let [left_leads, right_leads] = leading_sides(&join);
     let search = Search { numbers_rows: true, is_joined: true, ..search };
@@ -397,6 +494,16 @@ fn join_with_keys(mut join: Join, search: Search) -> Result<(LogicalPlan, Vec<So
         (join.left, keys) = (Arc::new(left), own);
     }
     let shows_right = matches!(join.join_type, JoinType::Inner | JoinType::Left);
+    if keys.is_empty()
+        && shows_right
+        && !right_alone
+        && let Some(read) = unnested_by_right(&join)
+    {
+        // Under the name of the right side, it clashes with that of no other join.
+        let table = join.right.schema().iter().find_map(|(table, _)| table.cloned());
+        let (left, own) = with_row_ids(take(join.left), read, &Column::new(table, KEY))?;
+        (join.left, keys) = (Arc::new(left), own);
+    }
     if right_alone || shows_right && !keys.is_empty() {
         let search = Search { is_joined: right_alone, ..search };
         let (right, own) = with_keys(take(join.right), search)?;
@@ -437,10 +544,11 @@ fn has_one_row(plan: &LogicalPlan) -> bool {
 
 /// Also yields each item's position in its list.
 fn with_positions(node: Unnest) -> Result<(LogicalPlan, Vec<SortExpr>)> {
-    let Unnest { input, mut exec_columns, mut options, .. } = node;
+    let Unnest { input, mut exec_columns, mut options, struct_type_columns, .. } = node;
     let (mut lists, mut keys) = (vec![], vec![]);
     // The items of a list of lists have no one position.
-    let is_flat = options.recursions.iter().all(|it| it.depth == 1);
+    let is_flat =
+        struct_type_columns.is_empty() && options.recursions.iter().all(|it| it.depth == 1);
     for list in exec_columns.clone().into_iter().filter(|_| is_flat) {
         let name = key_name(input.schema(), lists.len());
         let length = try_cast(array_length(list.into()), DataType::Int64);
@@ -492,10 +600,6 @@ fn series_of(scan: &TableScan) -> Option<Series> {
 }
 
 const KEY: &str = "__order";
-
-fn is_added_key(key: &Expr) -> bool {
-    key.try_as_col().is_some_and(|column| column.name.starts_with(KEY))
-}
 
 /// The name of the nth key that is put beside these columns, among which may be earlier keys.
 fn key_name(beside: &DFSchema, nth: usize) -> Column {

@@ -2,7 +2,7 @@
 //!
 //! It is found while the plan is typed, so that a placeholder meets the final type of its neighbours.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field};
@@ -14,9 +14,10 @@ use pivotwell_visit::TreeNode;
 
 use super::expr::is_comparison;
 use super::implicit::{is_quoted, is_untyped};
-use super::text_types::type_of;
-use super::type_of_constant;
+use super::text_lists::reads_column;
+use super::text_types::{base_of, type_of};
 use super::unify::common_type;
+use super::{sets, type_of_constant};
 use crate::functions::{
     MULTIPLY, ROW, TEXT, TO_CHARACTER, is_bytea, is_fraction, is_number, item_type, plain_numeric,
     provisional_type,
@@ -30,8 +31,17 @@ pub struct ParameterTypes {
     pub demanded: HashMap<String, DataType>,
     /// Those that merely do, as the type that a function takes a NULL for.
     pub accepted: HashMap<String, DataType>,
-    /// Which type of text each is, or its items are, if it turns out to be a text.
-    pub text_types: HashMap<String, BaseType>,
+    /// Which type of text each is, or its items are, if it turns out to be a text. One for each place
+    /// that it has in the plan.
+    pub text_types: HashMap<String, Vec<BaseType>>,
+    /// Whether the whole plan could be typed.
+    pub is_complete: bool,
+    /// Whether any value may be a `char(n)`, a `name` or a `"char"`. Otherwise all texts behave alike.
+    pub texts_differ: bool,
+    /// Whether any value may be a `char(n)`.
+    pub reads_char: bool,
+    /// The placeholders whose type of text the node at hand has noted.
+    noted_texts: HashSet<String>,
     /// The arguments of the call at hand that its function is left to type.
     open_arguments: Vec<String>,
 }
@@ -47,6 +57,7 @@ impl ParameterTypes {
 
     /// Types the placeholders among the operands of `node`. The other operands are typed already.
     pub(super) fn look_into(&mut self, node: Expr, schema: &DFSchema) -> Expr {
+        self.noted_texts.clear();
         match &node {
             Expr::Cast(cast) => self.demand([&*cast.expr], cast.field.data_type()),
             Expr::BinaryExpr(pair) => self.operands(&pair.left, pair.op, &pair.right, schema),
@@ -55,12 +66,13 @@ impl ParameterTypes {
                 self.operands(&range.expr, Operator::LtEq, &range.high, schema)
             }
             Expr::InList(test) => {
-                if let [only] = &test.list[..] {
-                    self.note_compared(&test.expr, only, schema);
-                }
+                self.note_list(&test.expr, &test.list, schema);
                 self.unify([&*test.expr].into_iter().chain(&test.list), schema)
             }
-            Expr::Like(test) => self.note_text([&*test.expr, &*test.pattern], BaseType::Text),
+            Expr::Like(test) | Expr::SimilarTo(test) => {
+                self.accept([&*test.expr, &*test.pattern], &DataType::Utf8);
+                self.note_text([&*test.expr, &*test.pattern], BaseType::Text)
+            }
             Expr::Not(operand)
             | Expr::IsTrue(operand)
             | Expr::IsFalse(operand)
@@ -81,13 +93,17 @@ impl ParameterTypes {
                 self.unify(case.else_expr.as_deref().into_iter().chain(results), schema)
             }
             Expr::ScalarFunction(call) => self.arguments(call, schema),
-            Expr::AggregateFunction(call) => self.leave_open(&call.params.args),
+            Expr::AggregateFunction(call) => {
+                self.note_text(&call.params.args, BaseType::Text);
+                self.leave_open(&call.params.args)
+            }
             Expr::WindowFunction(call) => {
                 if let ("lag" | "lead", [value, _, default]) =
                     (call.fun.name(), &call.params.args[..])
                 {
                     self.unify([value, default], schema)
                 }
+                self.note_text(&call.params.args, BaseType::Text)
             }
             _ => {}
         }
@@ -102,6 +118,15 @@ impl ParameterTypes {
         }
         if let ("nullif", [left, right]) = (call.name(), &call.args[..]) {
             self.note_compared(left, right, schema);
+        }
+        if let ("any_item", [list, value, _]) = (call.name(), &call.args[..]) {
+            self.note_compared(value, list, schema);
+            if matches!(list.get_type(schema), Ok(DataType::List(of)) if of.data_type().is_null()) {
+                self.accept([value], &TEXT);
+            }
+        }
+        if let ("array_text", [_, texts @ ..]) = (call.name(), &call.args[..]) {
+            self.note_text(texts, BaseType::Text);
         }
         match (call.name(), &call.args[..]) {
             (_, [left, right]) if call.func == *MULTIPLY => {
@@ -119,6 +144,7 @@ impl ParameterTypes {
                 }
             }
             ("array_append", [list, item]) | ("array_prepend", [item, list]) => {
+                self.note_text([list, item], text_beside(&[list, item], schema));
                 match (self.known_type(list, schema), self.known_type(item, schema)) {
                     (Some(DataType::List(of)), _) => self.demand([item], of.data_type()),
                     (_, own) => {
@@ -135,6 +161,17 @@ impl ParameterTypes {
                 let count = if call.name() == "replace_items" { 2 } else { 1 };
                 self.demand(items.iter().take(count), of.data_type());
                 self.leave_open(&call.args)
+            }
+            ("any_item", [list, value, _])
+                if let Some(DataType::List(of)) = self.known_type(list, schema)
+                    && !of.data_type().is_nested() =>
+            {
+                self.accept([value], of.data_type());
+                self.leave_open(&call.args)
+            }
+            ("json_member", [_, key]) => {
+                self.note_text([key], BaseType::Text);
+                self.accept([key], &DataType::Utf8)
             }
             ("sha224" | "sha256" | "sha384" | "sha512", all) => self.demand(all, &DataType::Binary),
             ("json_path", [_, path]) => self.demand([path], &DataType::new_list(TEXT, true)),
@@ -176,7 +213,10 @@ impl ParameterTypes {
     }
 
     /// Notes what the remaining placeholders meet, now that their node is typed.
-    pub(super) fn look_back_at(&mut self, typed: &Expr) {
+    pub(super) fn look_back_at(&mut self, typed: &Expr, schema: &DFSchema) {
+        let base = base_of(typed, schema);
+        self.reads_char |= base == BaseType::Char;
+        self.texts_differ |= matches!(base, BaseType::Char | BaseType::Name | BaseType::Byte);
         if let Expr::InSubquery(test) = typed
             && let Some(column) = test.subquery.subquery.schema().fields().first()
         {
@@ -192,7 +232,6 @@ impl ParameterTypes {
         }
         if let Expr::SetComparison(test) = typed
             && let Some(column) = test.subquery.subquery.schema().fields().first()
-            && column.data_type().is_string()
         {
             self.look_up(&test.expr, column);
         }
@@ -215,11 +254,15 @@ impl ParameterTypes {
 
     /// Types the placeholders that are whole expressions of `node`, or whole columns of its inputs.
     pub(super) fn look_over(&mut self, node: &LogicalPlan) {
+        self.noted_texts.clear();
         match node {
             LogicalPlan::Filter(filter) => self.demand([&filter.predicate], &DataType::Boolean),
             LogicalPlan::Join(join) => self.demand(&join.filter, &DataType::Boolean),
             LogicalPlan::Limit(limit) => {
                 self.demand(limit.skip.iter().chain(&limit.fetch).map(|it| &**it), &DataType::Int64)
+            }
+            LogicalPlan::Sort(_) | LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(_) => {
+                self.note_text(&node.expressions(), BaseType::Text)
             }
             LogicalPlan::Union(union) => self.unify_columns(&union.inputs),
             LogicalPlan::Values(list) => {
@@ -227,6 +270,8 @@ impl ParameterTypes {
                     let cells = list.values.iter().map(|row| row[at].clone());
                     let (open, others): (Vec<_>, Vec<_>) =
                         cells.partition(|it| name_of(it).is_some());
+                    let all: Vec<_> = open.iter().chain(&others).collect();
+                    self.note_text(&open, text_beside(&all, &DFSchema::empty()));
                     let known = others.into_iter().filter(|it| !open.is_empty() && !is_quoted(it));
                     let common = common(known.filter_map(|it| type_of_constant(it).ok()));
                     common.inspect(|common| self.demand(&open, common));
@@ -241,10 +286,12 @@ impl ParameterTypes {
         for at in 0..inputs.iter().map(|it| it.schema().fields().len()).min().unwrap_or(0) {
             let types = inputs.iter().map(|it| it.schema().field(at).data_type());
             let known = types.filter(|it| **it != DataType::Utf8).cloned();
-            let items = inputs.iter().filter_map(|input| match &**input {
-                LogicalPlan::Projection(list) => list.expr.get(at),
-                _ => None,
-            });
+            let items = inputs.iter().filter_map(|input| item_of(input, at));
+            if items.clone().any(|it| name_of(it).is_some()) {
+                let typed = inputs.iter().filter(|it| item_of(it, at).and_then(name_of).is_none());
+                let own = common_text(typed.filter_map(|it| sets::text_type(it, at).ok()));
+                self.note_text(items.clone(), own);
+            }
             common(known).inspect(|common| self.demand(items, common));
         }
     }
@@ -260,7 +307,7 @@ impl ParameterTypes {
             self.note_arguments(&[left, right], schema);
         }
         let Some(other) = self.known_type(left, schema).or(self.known_type(right, schema)) else {
-            if is_comparison(op) {
+            if is_comparison(op) || op == StringConcat {
                 self.accept([left, right], &Utf8);
             }
             return;
@@ -295,7 +342,28 @@ impl ParameterTypes {
     }
 
     fn note_compared(&mut self, left: &Expr, right: &Expr, schema: &DFSchema) {
-        self.note_text([left, right], compared_as(text_beside(&[left, right], schema)));
+        // The operand of `BETWEEN` or `IN` keeps the type that its first comparison gave it.
+        let own = self.text_noted(left).unwrap_or_else(|| text_beside(&[left, right], schema));
+        self.note_text([left, right], compared_as(own));
+    }
+
+    /// The type of text that the node at hand has given to a placeholder.
+    fn text_noted(&self, operand: &Expr) -> Option<BaseType> {
+        let name = name_of(operand).filter(|it| self.noted_texts.contains(*it))?;
+        self.text_types.get(name)?.last().copied()
+    }
+
+    /// In PostgreSQL, the items of `IN` that read no column meet the `value` in one type, if there are several.
+    /// Each other item is then compared with it.
+    fn note_list(&mut self, value: &Expr, items: &[Expr], schema: &DFSchema) {
+        let constants: Vec<_> = items.iter().filter(|it| !reads_column(it)).collect();
+        if constants.len() > 1 {
+            let all: Vec<_> = [value].into_iter().chain(constants).collect();
+            let common = text_beside(&all, schema);
+            self.note_text([value], compared_as(common));
+            self.note_text(all, common);
+        }
+        items.iter().for_each(|item| self.note_compared(value, item, schema));
     }
 
     /// Types a value that is looked up in a subquery's column.
@@ -308,14 +376,18 @@ impl ParameterTypes {
     fn note_arguments(&mut self, arguments: &[&Expr], schema: &DFSchema) {
         let is_array =
             |it: &&Expr| self.known_type(it, schema).is_some_and(|it| item_type(&it).is_some());
-        if arguments.iter().any(|it| name_of(it).is_some()) && !arguments.iter().any(is_array) {
-            self.note_text(arguments.iter().copied(), BaseType::Text);
+        if arguments.iter().any(|it| name_of(it).is_some()) {
+            let has_array = arguments.iter().any(is_array);
+            let own = if has_array { text_beside(arguments, schema) } else { BaseType::Text };
+            self.note_text(arguments.iter().copied(), own);
         }
     }
 
     fn note_text<'a>(&mut self, operands: impl IntoIterator<Item = &'a Expr>, own: BaseType) {
         for name in operands.into_iter().filter_map(name_of) {
-            self.text_types.entry(name.into()).or_insert(own);
+            if self.noted_texts.insert(name.into()) {
+                self.text_types.entry(name.into()).or_default().push(own);
+            }
         }
     }
 
@@ -341,12 +413,16 @@ impl ParameterTypes {
 
     /// The planner's own guess gives way, to the type that was found or to that of NULL.
     fn with_type(&mut self, mut operand: Expr) -> Expr {
+        let text_type = self.text_noted(&operand).filter(|it| *it != BaseType::Text);
         if let Expr::Placeholder(it) = &mut operand {
             if let Some(guess) = it.field.take().filter(|guess| !guess.data_type().is_null()) {
                 self.accepted.entry(it.id.clone()).or_insert_with(|| guess.data_type().clone());
             }
-            let found = self.demanded.get(&it.id);
-            it.field = found.map(|found| Arc::new(Field::new("", found.clone(), true)));
+            let found = self.demanded.get(&it.id).map(|found| Field::new("", found.clone(), true));
+            it.field = found.map(|field| match text_type {
+                Some(own) => Arc::new(SqlType::from(own).mark(field)),
+                None => Arc::new(field),
+            });
         }
         operand
     }
@@ -356,7 +432,15 @@ impl ParameterTypes {
 fn text_beside(operands: &[&Expr], schema: &DFSchema) -> BaseType {
     let has_open = operands.iter().any(|it| name_of(it).is_some());
     let others = operands.iter().filter(|it| has_open && name_of(it).is_none());
-    match SqlType::common(others.filter_map(|it| type_of(it, schema).ok())).base {
+    common_text(others.filter_map(|it| type_of(it, schema).ok()))
+}
+
+fn item_of(select: &LogicalPlan, at: usize) -> Option<&Expr> {
+    if let LogicalPlan::Projection(list) = select { list.expr.get(at) } else { None }
+}
+
+fn common_text(types: impl Iterator<Item = SqlType>) -> BaseType {
+    match SqlType::common(types).base {
         BaseType::Unknown => BaseType::Text,
         own => own,
     }

@@ -165,7 +165,7 @@ fn quoted_at(input: &LogicalPlan, at: usize) -> Option<Expr> {
 }
 
 /// The type of a column of an input of a set operation. A constant that the input selects may have none yet.
-fn text_type(input: &LogicalPlan, at: usize) -> Result<SqlType> {
+pub(super) fn text_type(input: &LogicalPlan, at: usize) -> Result<SqlType> {
     match input {
         LogicalPlan::SubqueryAlias(renamed) => text_type(&renamed.input, at),
         LogicalPlan::Projection(select) => {

@@ -2,7 +2,7 @@
 //!
 //! There, as in [`super::zeros`], values of several scales meet as plain `numeric`s. That is slow, so it is
 //! done only for values on their way to the client, and never below an aggregate, a window, a join or a
-//! condition. A derived table or a view whose rows are only passed on counts as part of the list.
+//! condition. A derived table or a view whose rows are only passed on counts as part of the list, and so do its grouping keys.
 
 use std::sync::Arc;
 
@@ -21,6 +21,9 @@ pub fn is_of_select_list(node: &LogicalPlan) -> bool {
     match node {
         Projection(_) | Sort(_) | Limit(_) | Unnest(_) | Union(_) | Values(_) => true,
         LogicalPlan::Distinct(Distinct::All(_)) => true,
+        // Only its keys, and not its calls or its input.
+        LogicalPlan::Aggregate(_) => true,
+        LogicalPlan::Filter(having) => matches!(*having.input, LogicalPlan::Aggregate(_)),
         // The readers of a `WITH` query that is computed once must agree on its types.
         LogicalPlan::SubqueryAlias(_) => computed_once(node).is_none(),
         // It is an `INTERSECT` or an `EXCEPT`.
@@ -55,7 +58,9 @@ pub fn split_at_limit(query: &LogicalPlan) -> Result<Option<(LogicalPlan, Option
     else {
         return Ok(None);
     };
-    if matches!(**rows, LogicalPlan::Unnest(_) | LogicalPlan::Union(_) | LogicalPlan::Values(_)) {
+    if matches!(**rows, LogicalPlan::Unnest(_) | LogicalPlan::Union(_) | LogicalPlan::Values(_))
+        || groups_by_choice(rows)
+    {
         return Ok(None);
     }
     let (mut later, mut read) = (vec![], vec![]);
@@ -83,6 +88,16 @@ pub fn split_at_limit(query: &LogicalPlan) -> Result<Option<(LogicalPlan, Option
         Arc::new(project(rows.as_ref().clone(), items.iter().cloned().chain(kept).collect())?);
     let input = Arc::new(LogicalPlan::Sort(Sort { input, ..sort.clone() }));
     Ok(Some((LogicalPlan::Limit(Limit { input, ..limit.clone() }), Some(later))))
+}
+
+fn groups_by_choice(rows: &LogicalPlan) -> bool {
+    match rows {
+        LogicalPlan::Filter(having) => groups_by_choice(&having.input),
+        LogicalPlan::Aggregate(groups) => {
+            groups.group_expr.iter().any(|key| has_choice(key, groups.input.schema()))
+        }
+        _ => false,
+    }
 }
 
 fn has_choice(item: &Expr, row: &DFSchema) -> bool {

@@ -37,24 +37,15 @@ pub fn width(value: &Expr, schema: &DFSchema) -> Result<Option<u32>> {
     })
 }
 
-/// As [`compared`], for operands that are all compared with the first. Where it `is_list`, the others are
-/// constants, which take the type of what is looked up.
-pub fn read_compared(operands: &mut [&mut Expr], is_list: bool, schema: &DFSchema) -> Result<()> {
+/// As [`compared`], for operands that are all compared with the first.
+pub fn read_compared(operands: &mut [&mut Expr], schema: &DFSchema) -> Result<()> {
     let has_rule = |it: &BaseType| matches!(it, BaseType::Char | BaseType::Name | BaseType::Byte);
     let Some(at) = operands.iter().position(|it| has_rule(&base_of(it, schema))) else {
         return Ok(());
     };
     let (base, is_array) =
         (base_of(operands[at], schema), operands[at].get_type(schema)?.is_nested());
-    let is_typed = is_list && !is_quoted(operands[0]);
-    for operand in operands.iter_mut().filter(|_| at == 0 || !is_typed) {
-        // Only the items of an array, which are marked, keep the type `text` there.
-        if let Expr::Literal(ScalarValue::Utf8View(text), None) = operand
-            && is_typed
-            && base == BaseType::Char
-        {
-            **operand = lit(ScalarValue::Utf8(text.take()));
-        }
+    for operand in operands {
         **operand = read_beside(std::mem::take(operand), base, is_array, schema)?;
     }
     Ok(())
@@ -222,12 +213,20 @@ fn carry_spaces(call: &mut ScalarFunction, schema: &DFSchema) -> Result<SqlType>
             return text_types::meet(std::mem::take(&mut texts), schema);
         }
         _ if call.func == *INCLUDES => {
-            read_compared(&mut call.args.iter_mut().collect::<Vec<_>>(), false, schema)?;
+            read_compared(&mut call.args.iter_mut().collect::<Vec<_>>(), schema)?;
             0
         }
         "any_item" | "item_position" | "item_positions" | "replace_items" => {
             let [list, value, replacement @ ..] = &mut call.args[..] else { return Ok(text) };
             let own = base_of(list, schema);
+            // An operator compares a `char(n)` with a `text` as texts. A function converts to its array's type.
+            if own == BaseType::Char
+                && name != "any_item"
+                && base_of(value, schema) == BaseType::Text
+                && value.get_type(schema)?.is_string()
+            {
+                *value = unpadded(std::mem::take(value), schema)?;
+            }
             *value = trimmed(read_beside(std::mem::take(value), own, false, schema)?, schema);
             if own == BaseType::Varchar && width(value, schema)?.is_some() && name == "any_item" {
                 *list = unpadded(std::mem::take(list), schema)?;

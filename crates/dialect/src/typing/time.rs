@@ -19,8 +19,8 @@ use pivotwell_protocol::{Error, SqlState};
 use super::expr::convert;
 use crate::error::raise;
 use crate::functions::time::{
-    INTERVAL, INTERVAL_SPAN, Overload, PERIOD_END, TIME, TIMESTAMP, cast_time, function,
-    is_overloaded, timestamptz,
+    INTERVAL, INTERVAL_SPAN, Overload, PERIOD_END, PERIOD_TYPE, TIME, TIMESTAMP, cast_time,
+    function, is_overloaded, timestamptz,
 };
 use crate::local_time::{innermost, is_instant};
 
@@ -48,6 +48,17 @@ pub fn of_time(
             INTERVAL => function("time_add"),
             _ => return Ok(Ok(written.args[1].clone())),
         },
+        _ if written.func == *PERIOD_TYPE => {
+            let types = written.args.iter().filter_map(|it| it.get_type(schema).ok());
+            let times = types.filter(|it| it.is_temporal() && *it != INTERVAL);
+            let common = times.reduce(|all, own| super::common_type(&all, &own).unwrap_or(all));
+            let bound = match common {
+                None | Some(DataType::Date32 | DataType::Timestamp(_, Some(_))) => timestamptz(),
+                Some(DataType::Timestamp(..)) => DataType::Timestamp(TimeUnit::Microsecond, None),
+                Some(other) => other,
+            };
+            return Ok(Ok(Expr::Literal(ScalarValue::try_from(bound)?, None)));
+        }
         "by_template" if !first(crate::functions::is_number) => function("time_to_char"),
         "generate_series" if first(DataType::is_temporal) => function("time_generate_series"),
         name if matches!(name, "to_unixtime" | "range") || name.starts_with("to_timestamp_") => {

@@ -28,7 +28,7 @@ pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
 /// Converts the operands that DataFusion would convert otherwise.
 pub fn unify(mut operands: Vec<&mut Expr>, schema: &DFSchema, meeting: Meeting) -> Result<()> {
     if !matches!(meeting, Meeting::Choice(_)) {
-        super::text::read_compared(&mut operands, matches!(meeting, Meeting::List), schema)?;
+        super::text::read_compared(&mut operands, schema)?;
     }
     let types =
         operands.iter().map(|operand| operand.get_type(schema)).collect::<Result<Vec<_>>>()?;
@@ -95,6 +95,8 @@ fn holding_constants(target: DataType, operands: &[&mut Expr], types: &[DataType
 fn preferred(types: &[&DataType]) -> Option<DataType> {
     if types.iter().any(|t| holds_plain_numeric(t))
         || types.iter().all(|t| is_row(t)) && types.iter().any(|t| has_padded_field(t))
+        || types.iter().any(|t| t.is_nested() && holds_float_or_time(t))
+            && types.iter().any(|t| !t.equals_datatype(types[0]))
     {
         return part_by_part(types);
     }
@@ -127,12 +129,19 @@ fn preferred(types: &[&DataType]) -> Option<DataType> {
     Some(DataType::Timestamp(unit, zone))
 }
 
+fn holds_float_or_time(own: &DataType) -> bool {
+    match innermost(own) {
+        DataType::Struct(fields) => fields.iter().any(|it| holds_float_or_time(it.data_type())),
+        item => item.is_floating() || item.is_temporal(),
+    }
+}
+
 fn has_padded_field(row: &DataType) -> bool {
     matches!(row, DataType::Struct(fields) if fields.iter().any(|it| is_padded(row, it.data_type())))
 }
 
 /// For lists or structs. DataFusion finds no type for a plain `numeric` and another number inside them,
-/// and would take a `char(n)` for text.
+/// and would take a `char(n)` for text, round a float to a decimal, and drop the zone of an instant.
 fn part_by_part(types: &[&DataType]) -> Option<DataType> {
     let common = |part: &dyn Fn(&DataType) -> Option<DataType>| {
         types.iter().try_fold(DataType::Null, |common, own| common_type(&common, &part(own)?))

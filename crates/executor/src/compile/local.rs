@@ -21,8 +21,8 @@ use datafusion::execution::{
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{
-    Expr, Extension, LogicalPlan, Projection, UserDefinedLogicalNode, UserDefinedLogicalNodeCore,
-    Window, ident,
+    Expr, ExprSchemable, Extension, LogicalPlan, Projection, UserDefinedLogicalNode,
+    UserDefinedLogicalNodeCore, Window, ident,
 };
 use datafusion::physical_expr::{EquivalenceProperties, LexOrdering, PhysicalExpr};
 use datafusion::physical_plan::execution_plan::{
@@ -110,15 +110,23 @@ fn with_plain_operands(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     Ok(Transformed::yes(LogicalPlan::Projection(shown)))
 }
 
-/// DataFusion cannot evaluate an attempt, and its `AND` and `OR` guard nothing.
+/// DataFusion cannot evaluate an attempt, its `AND` and `OR` guard nothing, and its functions and casts
+/// read beneath the NULLs of nested values.
 fn with_our_kernels(node: LogicalPlan) -> Result<LogicalPlan> {
     let input = pivotwell_dialect::input_schema(&node)?;
+    let is_nested = |it: &Expr| it.get_type(&input).is_ok_and(|own| own.is_nested());
     let is_ours = |part: &Expr| match part {
         Expr::BinaryExpr(pair) => {
             pair.op.is_logic_operator()
                 && part.any_column_refs()
                 && is_fallible(&pair.right, &input)
         }
+        Expr::ScalarFunction(call) if call.args.iter().any(is_nested) && part.any_column_refs() => {
+            true
+        }
+        Expr::Cast(cast) => is_nested(&cast.expr) && part.any_column_refs(),
+        // Its lambda cannot be compiled in parts.
+        Expr::HigherOrderFunction(_) => part.any_column_refs(),
         other => Attempt::of(other).is_some(),
     };
     if matches!(node, LogicalPlan::TableScan(_)) {

@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use pivotwell_exchange::{OutputStore, OutputWriter};
 use pivotwell_operators::join::{JoinCounters, MarkSink};
 use pivotwell_protocol::{
-    AttemptId, AttemptUsage, Bytes, Counts, Finished, Fragment, Layout, Marks, Output, QueryId,
-    Rows, Sink, StepPositions, Task,
+    AttemptId, AttemptUsage, Bytes, Counts, Finished, Fragment, JoinId, Layout, Marks, Output,
+    QueryId, Rows, Sink, StepPositions, Task,
 };
 use pivotwell_runtime::exec::{Batches, Exec, Plan};
 use pivotwell_runtime::meter::Meter;
@@ -33,22 +33,43 @@ pub struct Progress {
     /// The bytes written to spill files, by whatever operator.
     pub spilled: Arc<AtomicU64>,
     joins: Mutex<Vec<Arc<JoinCounters>>>,
+    /// Those of the tries before this one.
+    earlier_spills: Mutex<Vec<(JoinId, Bytes)>>,
     pub meter: Arc<Meter>,
     hot_keys: OnceLock<Vec<(String, Rows)>>,
 }
 
 impl Progress {
     pub fn new(fragment: &Fragment) -> Self {
-        let (scanned, source, shuffled, broadcast, written, joins, hot_keys) = Default::default();
+        let (scanned, source, shuffled, broadcast, written, joins, earlier_spills, hot_keys) =
+            Default::default();
         let spilled = Arc::new(AtomicU64::new(0));
         let meter = Arc::new(Meter::new(StepPositions::of(fragment).start, spilled.clone()));
-        Self { scanned, source, shuffled, broadcast, written, spilled, joins, meter, hot_keys }
+        Self {
+            scanned,
+            source,
+            shuffled,
+            broadcast,
+            written,
+            spilled,
+            joins,
+            earlier_spills,
+            meter,
+            hot_keys,
+        }
     }
 
     /// What the attempt has used since this was last asked.
     pub fn usage(&self) -> AttemptUsage {
         let hot_keys = self.hot_keys.get().cloned().unwrap_or_default();
-        AttemptUsage { hot_keys, ..self.meter.report() }
+        let mut spilled_joins = self.spills();
+        spilled_joins.extend(&*self.earlier_spills.lock());
+        AttemptUsage { hot_keys, spilled_joins, ..self.meter.report() }
+    }
+
+    fn spills(&self) -> Vec<(JoinId, Bytes)> {
+        let joins = self.counts().joins.into_iter();
+        joins.filter(|it| it.spilled.0 > 0).map(|it| (it.join, it.spilled)).collect()
     }
 
     pub(super) fn watch(&self, join: Arc<JoinCounters>) {
@@ -61,6 +82,8 @@ impl Progress {
         {
             count.store(0, Relaxed);
         }
+        let spills = self.spills();
+        self.earlier_spills.lock().extend(spills);
         self.joins.lock().clear();
         self.meter.restart();
     }

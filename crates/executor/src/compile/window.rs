@@ -41,6 +41,7 @@ use pivotwell_visit::TreeNode;
 use self::frames::Column;
 pub(super) use self::frames::Partition;
 use self::places::has_range_offset;
+use self::spilled_rows::SpilledPartition;
 pub(super) use self::spilled_rows::SpilledRows;
 use super::operator::in_order;
 use super::project::ProjectExec;
@@ -152,6 +153,8 @@ struct Call {
     filter: Option<Arc<dyn PhysicalExpr>>,
     /// The value of each argument that is a constant.
     constants: Arc<[Option<ScalarValue>]>,
+    /// The positions of the columns that it reads.
+    reads: Arc<[usize]>,
     is_aggregate: bool,
     /// It picks one row's value, under `IGNORE NULLS`.
     skips_nulls: bool,
@@ -160,6 +163,8 @@ struct Call {
 impl Call {
     /// Binds a call that was `written` for columns with views to the same columns without.
     fn bind(call: &Expr, output: ColumnId, written: &Schema) -> Result<Self> {
+        let reads = call.column_refs().into_iter().map(|it| written.index_of(&it.name));
+        let reads = reads.try_collect()?;
         let Expr::WindowFunction(mut call) = call.clone().unalias() else {
             return internal_err!("{call} is not a window function");
         };
@@ -180,6 +185,7 @@ impl Call {
         Ok(Self {
             function: call.fun.name().to_owned(),
             constants: call.params.args.iter().map(|it| it.as_literal().cloned()).collect(),
+            reads,
             is_aggregate,
             skips_nulls: ignores_nulls && !is_aggregate && picks.contains(&call.fun.name()),
             filter: call.params.filter.as_ref().map(|filter| bind(filter, &input)).transpose()?,
@@ -353,7 +359,7 @@ struct Partitions {
 /// The rows so far of the partition that has not ended.
 enum Open {
     Memory(Vec<RecordBatch>),
-    Disk(SpilledRows),
+    Disk(Box<SpilledPartition>),
 }
 
 impl Partitions {
@@ -389,7 +395,9 @@ impl Partitions {
             Open::Disk(spilled_rows) => spilled_rows.push(batch)?,
             Open::Memory(held) if self.reservation.try_grow(cost).is_ok() => held.push(batch),
             Open::Memory(held) => {
-                let mut spilled_rows = SpilledRows::new(batch.schema(), &self.context);
+                let is_read = |column| self.calls.iter().any(|call| call.reads.contains(&column));
+                let mut spilled_rows =
+                    Box::new(SpilledPartition::new(batch.schema(), is_read, &self.context));
                 held.drain(..).chain([batch]).try_for_each(|batch| spilled_rows.push(batch))?;
                 self.reservation.free();
                 self.open = Open::Disk(spilled_rows);

@@ -35,6 +35,10 @@ pub fn enclose(expr: &Expr, input: &DFSchema) -> Result<Expr> {
     Enclosed::call(expr, None, input)
 }
 
+pub fn is_enclosed(function: &ScalarUDF) -> bool {
+    function.inner().is::<Enclosed>()
+}
+
 #[derive(Debug)]
 struct Enclosed {
     name: &'static str,

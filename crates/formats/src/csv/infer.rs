@@ -18,6 +18,7 @@ pub struct Candidates {
     /// The best first. The decimal stands for one of any scale.
     types: Vec<DataType>,
     has_digits_or_truth: bool,
+    is_empty: bool,
     whole_digits: usize,
     scale: usize,
     lookalike: Lookalike,
@@ -32,14 +33,27 @@ impl Default for Candidates {
         let others = [Boolean, Int64, Float64, Decimal128(DECIMAL128_MAX_PRECISION, 0), Date32];
         let types = others.into_iter().chain(timestamps).collect();
         let lookalike = Lookalike::default();
-        Self { types, has_digits_or_truth: false, whole_digits: 0, scale: 0, lookalike }
+        Self {
+            types,
+            has_digits_or_truth: false,
+            is_empty: true,
+            whole_digits: 0,
+            scale: 0,
+            lookalike,
+        }
     }
 }
 
 impl Candidates {
     pub fn see(&mut self, text: &[u8]) {
+        self.is_empty = false;
         self.keep_those_that_hold(text);
         self.lookalike.see(text.trim_ascii(), !self.types.is_empty());
+    }
+
+    /// Whether it has seen no value.
+    pub fn is_empty(&self) -> bool {
+        self.is_empty
     }
 
     /// The field that makes the column text, if the column looks like numbers or dates.
@@ -68,6 +82,7 @@ impl Candidates {
 
     /// Takes in the texts that `other` has seen.
     pub fn narrow(&mut self, other: &Self) {
+        self.is_empty &= other.is_empty;
         self.lookalike.add(&other.lookalike);
         self.has_digits_or_truth |= other.has_digits_or_truth;
         self.whole_digits = self.whole_digits.max(other.whole_digits);

@@ -2,11 +2,12 @@
 //!
 //! A column is found by its field id, if both the table and the file have ids, and else by its name.
 //! One that is not found has the constant that the file's listing gives it, or is NULL. A partition
-//! column has that constant even if it is found, unless it is found by its id.
+//! column has that constant even if it is found, unless it is found by its id, and the file
+//! [must agree](super::partition).
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, StringViewArray};
+use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field, Fields, SchemaRef};
 use datafusion::common::{Result, ScalarValue};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
@@ -15,8 +16,11 @@ use pivotwell_protocol::{Error, File, SqlState};
 
 use super::files::fail;
 use super::julian::Calendar;
-use super::names::Renamed;
+use super::names::{Renamed, check_belongs, check_distinct};
+use super::partition::Partition;
 use super::rules::Rules;
+use crate::footer::{meant, meant_as_clocks};
+use crate::pandas::RangeIndex;
 
 /// In the metadata of a column that has an id: its names in files that have none, one a line.
 pub const MAPPED_NAMES: &str = "pivotwell:mapped_names";
@@ -44,6 +48,10 @@ pub(super) struct Binding {
     pub roots: Vec<Option<usize>>,
     /// Its value in every row, if it is not.
     pub constants: Vec<ScalarValue>,
+    /// Set if it is a constant, and is read only to see that the file agrees.
+    pub unproven: Vec<Option<Partition>>,
+    /// Set if its values follow from the rows' positions.
+    pub indexes: Vec<Option<RangeIndex>>,
     /// The calendars of its leaves. None, if all are Gregorian.
     pub calendars: Vec<Vec<Calendar>>,
     pub rules: Vec<Rules>,
@@ -52,62 +60,66 @@ pub(super) struct Binding {
 
 impl Binding {
     pub fn new(stored: &Arc<Stored>, file: &File, footer: &ArrowReaderMetadata) -> Result<Self> {
-        let own = crate::footer::meant(footer);
+        let (own, noted) = (meant(footer), RangeIndex::all_of(footer));
         if file.nominal_rows.is_some() {
-            check_capitals(stored.table.fields(), own.fields(), file)?;
+            check_names(stored.table.fields(), own.fields(), file)?;
         }
-        let (mut roots, mut constants) = (Vec::new(), Vec::new());
+        let (mut roots, mut constants, mut unproven, mut indexes) =
+            (vec![], vec![], vec![], vec![]);
         for column in stored.columns.fields() {
             let given = file.constants.iter().find(|(name, _)| name == column.name());
             let unfit = |cause: &str| fail(mismatch(column.name(), &file.location, cause));
-            let is_partition = column.metadata().contains_key(PARTITION)
-                || (column.metadata().contains_key(MAPPED_NAMES) && !has_ids(own.fields()));
-            let root = match given.is_some() && is_partition {
-                true => None,
-                false => find(column, own.fields()).map_err(unfit)?,
-            };
+            let is_partition = given.is_some()
+                && (column.metadata().contains_key(PARTITION)
+                    || (column.metadata().contains_key(MAPPED_NAMES) && !has_ids(own.fields())));
+            let root = find(column, own.fields()).map_err(unfit)?;
             // A column that has no type has no values either.
             let root = root.filter(|&at| given.is_none() || !own.field(at).data_type().is_null());
-            if let Some(found) = root.map(|root| own.field(root).data_type())
-                && file.nominal_rows.is_some()
-                && !(stored.fits)(column, found)
-            {
-                let cause = format!("It is {found}, and the table has {}.", column.data_type());
-                return Err(unfit(&cause));
-            }
-            let written = given.filter(|_| root.is_none()).and_then(|(_, text)| text.as_deref());
-            let constant = match written {
-                Some(text) => {
-                    let text: ArrayRef = Arc::new(StringViewArray::from(vec![text]));
-                    (stored.cast)(&text, column.data_type())
-                        .and_then(|it| ScalarValue::try_from_array(&it, 0))
+            if let Some(root) = root.filter(|_| file.nominal_rows.is_some() && !is_partition) {
+                let fits = |own: &SchemaRef| (stored.fits)(column, own.field(root).data_type());
+                if !fits(&own) && !meant_as_clocks(footer).is_some_and(|own| fits(&own)) {
+                    let (found, wanted) = (own.field(root).data_type(), column.data_type());
+                    return Err(unfit(&format!("It is {found}, and the table has {wanted}.")));
                 }
-                None => ScalarValue::try_new_null(column.data_type()),
-            };
+            }
+            let root = root.filter(|&at| at < footer.schema().fields().len());
+            let index = noted.iter().find(|it| it.name == *column.name() && id(column).is_none());
+            let index = index.filter(|it| it.is_whole || given.is_none());
+            let is_in_file = root.is_some() || index.is_some();
+            let text = given.filter(|_| is_partition || !is_in_file).and_then(|it| it.1.as_deref());
+            let partition = Partition::of(text, footer, root.filter(|_| is_partition));
+            let constant = partition.value(column.data_type(), stored.cast);
             let constant = constant.map_err(|cause| unfit(&cause.strip_backtrace()))?;
             if Rules::of(column).is_inferred_from_folders
-                && let Some(text) = written.filter(|text| *text != constant.to_string())
+                && !is_in_file
+                && let Some(text) = partition.text().filter(|text| *text != constant.to_string())
             {
                 return Err(unfit(&format!("Its folder says {text}, which would be {constant}.")));
             }
+            partition.check_bounds(column, stored.cast, &file.location).map_err(fail)?;
+            let is_proven = is_partition && partition.is_uniform && index.is_none();
             constants.push(constant);
-            roots.push(root);
+            roots.push(root.filter(|_| !is_proven));
+            unproven.push((is_partition && !is_proven).then_some(partition));
+            indexes.push(index.cloned());
         }
         let calendars = roots.iter().map(|&root| calendars(footer, root)).collect();
         let rules = stored.columns.fields().iter().map(|column| Rules::of(column)).collect();
-        Ok(Self { roots, constants, calendars, rules, stored: stored.clone() })
+        Ok(Self { roots, constants, unproven, indexes, calendars, rules, stored: stored.clone() })
     }
 }
 
 /// The coordinator does this for the files whose footers it has seen.
-fn check_capitals(table: &Fields, own: &Fields, file: &File) -> Result<()> {
+fn check_names(table: &Fields, own: &Fields, file: &File) -> Result<()> {
     if has_ids(table) {
         return Ok(());
     }
+    check_distinct(own, &file.location).map_err(fail)?;
     let given = |column: &Field| file.constants.iter().any(|it| it.0 == *column.name());
-    let is_same = |it: &Renamed, has_both: bool| !has_both && it.differs_only_in_capitals();
+    let is_same = |it: &Renamed, has_both: bool| !has_both && it.differs_only_in_spelling();
     let renamed = Renamed::find(table, own, &given, &is_same);
-    renamed.map_or(Ok(()), |it| Err(fail(it.other_capitals_in(&file.location))))
+    renamed.map_or(Ok(()), |it| Err(fail(it.other_spelling_in(&file.location))))?;
+    check_belongs(table, own, &file.location).map_err(fail)
 }
 
 fn calendars(footer: &ArrowReaderMetadata, root: Option<usize>) -> Vec<Calendar> {

@@ -19,6 +19,7 @@ use super::flat::FlatColumn;
 use super::splitter::SplitRowGroup;
 use super::stored_form::expand;
 use super::{LARGEST_VALUES_IN_POOL, Shape, infinity, julian};
+use crate::pandas::RangeIndex;
 use pivotwell_runtime::batch::change_deeply;
 
 /// Decodes some of the scan's fields for some rows of a row group. All batches but the last are
@@ -35,6 +36,7 @@ pub(super) struct Columns {
 
 enum Origin {
     Constant,
+    Index(RangeIndex),
     Flat(Box<FlatColumn>),
     /// Its position in what the library's reader yields.
     Library(usize),
@@ -51,7 +53,12 @@ impl Columns {
         let (mut fields, mut others) = (Vec::new(), Vec::new());
         for &field in wanted {
             let Some(root) = file.binding.roots[field] else {
-                fields.push((field, Origin::Constant));
+                let index = file.binding.indexes[field].clone().map(|mut index| {
+                    let earlier = &file.footer.metadata().row_groups()[..row_group];
+                    earlier.iter().for_each(|group| index.skip(group.num_rows()));
+                    Origin::Index(index)
+                });
+                fields.push((field, index.unwrap_or(Origin::Constant)));
                 continue;
             };
             let open =
@@ -105,18 +112,30 @@ impl Columns {
                 infinity::refuse(&values, data_type, name, file).map(|()| values).map_err(fail)
             };
             let conform = |column| in_type(column, data_type, file, *field);
+            let constant = || conform(file.binding.constants[*field].to_array_of_size(rows)?);
+            let unproven = &file.binding.unproven[*field];
+            let read = |column| {
+                let column = in_gregorian(column, file, *field)?;
+                let Some(partition) = unproven else { return conform(column) };
+                let Stored { columns, cast, .. } = &*file.binding.stored;
+                partition.check(&column, columns.field(*field), *cast, location).map_err(fail)?;
+                constant()
+            };
             let column = match origin {
-                Origin::Constant => {
-                    conform(file.binding.constants[*field].to_array_of_size(rows)?)?
+                Origin::Constant => constant()?,
+                Origin::Index(index) if !index.is_whole => {
+                    return Err(fail(index.lost_in(location)));
                 }
-                Origin::Library(position) => conform(checked(stored[*position].clone())?)?,
+                Origin::Index(index) => read(Arc::new(index.read(&runs)))?,
+                Origin::Library(position) => read(checked(stored[*position].clone())?)?,
                 Origin::Flat(flat) => {
                     let column = checked(file.handle.decode(|| flat.read(&runs, rows))?)?;
-                    let is_as_written =
-                        !data_type.is_floating() && file.binding.calendars[*field].is_empty();
+                    let is_as_written = !data_type.is_floating()
+                        && file.binding.calendars[*field].is_empty()
+                        && unproven.is_none();
                     match flat.data_type() == data_type && is_as_written {
                         true => column,
-                        false => conform(expand(&column, flat.data_type())?)?,
+                        false => read(expand(&column, flat.data_type())?)?,
                     }
                 }
             };
@@ -143,35 +162,32 @@ impl Columns {
     }
 }
 
-fn in_type(column: ArrayRef, to: &DataType, file: &OpenFile, field: usize) -> Result<ArrayRef> {
-    if let Some(intervals) = crate::intervals::from_stored(&column, to) {
-        return Ok(intervals);
-    }
-    let Stored { columns, cast, .. } = &*file.binding.stored;
-    let stored = columns.field(field).data_type();
-    let column = match &file.binding.calendars[field][..] {
-        [] => column,
+fn in_gregorian(column: ArrayRef, file: &OpenFile, field: usize) -> Result<ArrayRef> {
+    match &file.binding.calendars[field][..] {
+        [] => Ok(column),
         leaves => julian::to_gregorian(&column, leaves).ok_or_else(|| {
             let what = format!(
                 "a time before 1900 in Spark's legacy calendar in {}",
                 file.handle.file().location
             );
             fail(Error::unsupported(what))
-        })?,
-    };
+        }),
+    }
+}
+
+fn in_type(column: ArrayRef, to: &DataType, file: &OpenFile, field: usize) -> Result<ArrayRef> {
+    if let Some(intervals) = crate::intervals::from_stored(&column, to) {
+        return Ok(intervals);
+    }
+    let Stored { columns, cast, .. } = &*file.binding.stored;
+    let stored = columns.field(field).data_type();
     let column =
         match column.data_type() == to && (stored == to || file.binding.roots[field].is_none()) {
             true => column,
             false => conform(&column, stored, to, *cast)
                 .map_err(|cause| fail(mismatch(file, field, &cause.strip_backtrace())))?,
         };
-    change_deeply(&column, &|values| {
-        Ok(match values.data_type() {
-            DataType::Float32 => with_one_nan::<Float32Type>(values, f32::is_nan, f32::NAN),
-            DataType::Float64 => with_one_nan::<Float64Type>(values, f64::is_nan, f64::NAN),
-            _ => values,
-        })
-    })
+    change_deeply(&column, &|values| Ok(with_one_nan(values)))
 }
 
 fn library_reader(
@@ -198,7 +214,15 @@ fn library_reader(
 }
 
 /// Arrow orders floats by their bits, and SQL has one NaN, which is above every number.
-fn with_one_nan<T: ArrowPrimitiveType>(
+pub(super) fn with_one_nan(values: ArrayRef) -> ArrayRef {
+    match values.data_type() {
+        DataType::Float32 => with_nan::<Float32Type>(values, f32::is_nan, f32::NAN),
+        DataType::Float64 => with_nan::<Float64Type>(values, f64::is_nan, f64::NAN),
+        _ => values,
+    }
+}
+
+fn with_nan<T: ArrowPrimitiveType>(
     column: ArrayRef,
     is_nan: impl Fn(T::Native) -> bool,
     nan: T::Native,

@@ -16,6 +16,7 @@ use datafusion::common::{Result, exec_datafusion_err, exec_err};
 use super::binding::{Cast, find};
 use crate::footer::INTERVAL_BYTES;
 use pivotwell_runtime::batch::cast_strictly;
+use pivotwell_runtime::nulls::with_nulls_in_fields;
 
 /// `stored` is `to` as the table defines it, with the ids of its fields if they have any.
 pub(super) fn conform(
@@ -27,7 +28,8 @@ pub(super) fn conform(
     use DataType::*;
     Ok(match (values.data_type(), stored, to) {
         (Struct(_), Struct(stored), Struct(to)) => {
-            Arc::new(conform_struct(values.as_struct(), stored, to, cast)?)
+            // Beneath a NULL, the reader fills a required field with the values of other rows.
+            Arc::new(conform_struct(with_nulls_in_fields(values)?.as_struct(), stored, to, cast)?)
         }
         (List(_), List(stored), List(to)) => {
             let (_, offsets, items, nulls) = values.as_list::<i32>().clone().into_parts();

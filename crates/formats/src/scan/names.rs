@@ -3,6 +3,8 @@
 //! Columns are matched by exact name, and one that a file lacks is NULL there. So the values of a
 //! renamed column would be dropped without a word.
 
+use std::collections::HashSet;
+
 use arrow::datatypes::{DataType, Field, Fields};
 use pivotwell_protocol::{Error, SqlState};
 
@@ -52,12 +54,17 @@ impl<'a> Renamed<'a> {
         }
     }
 
-    pub fn differs_only_in_capitals(&self) -> bool {
-        let lower = |name: &'a str| name.chars().flat_map(char::to_lowercase);
-        lower(self.wanted).eq(lower(self.found))
+    /// In capitals, in blanks around them, or in having a blank for an underscore.
+    pub fn differs_only_in_spelling(&self) -> bool {
+        let is_blank = |it: char| it.is_whitespace() || matches!(it, '\u{feff}' | '\u{200b}');
+        let plain = |name: &'a str| {
+            let letters = name.trim_matches(is_blank).chars();
+            letters.map(move |it| if is_blank(it) { '_' } else { it }).flat_map(char::to_lowercase)
+        };
+        plain(self.wanted).eq(plain(self.found))
     }
 
-    pub fn other_capitals_in(&self, location: &str) -> Error {
+    pub fn other_spelling_in(&self, location: &str) -> Error {
         let Self { wanted, found } = self;
         let message = format!("{location} has \"{found}\", where other files have \"{wanted}\"");
         Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint(format!(
@@ -65,6 +72,25 @@ impl<'a> Renamed<'a> {
              EXTERNAL TABLE, and take their coalesce."
         ))
     }
+}
+
+/// Fails if a file has two columns of one name.
+pub fn check_distinct(file: &Fields, location: &str) -> Result<(), Error> {
+    let mut seen = HashSet::new();
+    file.iter().find(|column| !seen.insert(column.name())).map_or(Ok(()), |column| {
+        let message = format!("{location} has two columns named \"{}\"", column.name());
+        Err(Error::new(SqlState::AMBIGUOUS_COLUMN, message))
+    })
+}
+
+/// Fails if a file is another table's, whose rows would be nothing but NULLs in this one.
+pub fn check_belongs(table: &Fields, file: &Fields, location: &str) -> Result<(), Error> {
+    if file.iter().any(|column| table.find(column.name()).is_some()) {
+        return Ok(());
+    }
+    let message = format!("{location} has none of the table's columns");
+    Err(Error::new(SqlState::DATATYPE_MISMATCH, message)
+        .with_hint("Move the file out of the table's folder, or create the table again."))
 }
 
 /// A list's items, or a map's keys and values. Writers name those as they like.

@@ -216,8 +216,8 @@ fn without(deleted: &RoaringTreemap, first: u64, mut rows: Range<usize>) -> Vec<
 /// Some writers let a NaN into the bounds of a page, and then compare nothing with them rightly.
 fn are_in_order(least: &ArrayRef, most: &ArrayRef) -> bool {
     let has_nan = |it: ArrayRef| it.as_primitive::<Float64Type>().iter().flatten().any(f64::is_nan);
-    let is_nan =
-        least.data_type().is_floating() && cast(least, &DataType::Float64).is_ok_and(has_nan);
+    let is_nan = least.data_type().is_floating()
+        && [least, most].iter().any(|it| cast(it, &DataType::Float64).is_ok_and(has_nan));
     !is_nan && cmp::gt(least, most).is_ok_and(|inverted| inverted.true_count() == 0)
 }
 

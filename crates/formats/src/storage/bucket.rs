@@ -155,6 +155,13 @@ impl Object {
     /// The error for a request that tried to `verb` this object.
     pub fn error(&self, verb: &str, cause: &object_store::Error) -> Error {
         let (location, text) = (self.location(), cause.to_string());
+        if let object_store::Error::InvalidPath { source } = cause {
+            return Error::unsupported(format!("a key under {location}"))
+                .with_detail(format!("{source}."))
+                .with_hint(
+                    "Rename it, so that no part between slashes is empty, a dot or unprintable.",
+                );
+        }
         let answer = text.split_once("status code: ").map(|(_, answer)| answer);
         let status = answer.and_then(|answer| answer.split(':').next());
         let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());

@@ -5,12 +5,52 @@
 
 use std::env::{home_dir, var, var_os};
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
+use async_trait::async_trait;
+use object_store::CredentialProvider;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredential};
+use parking_lot::Mutex;
 
 const SECRETS: [Key; 3] = [Key::AccessKeyId, Key::SecretAccessKey, Key::Token];
+const BETWEEN_READINGS: Duration = Duration::from_millis(100);
+
+/// Follows the files, in which other programs renew keys that expire.
+#[derive(Debug)]
+struct RenewedKeys(Mutex<(Instant, Arc<AwsCredential>)>);
+
+#[async_trait]
+impl CredentialProvider for RenewedKeys {
+    type Credential = AwsCredential;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+        let (read_at, keys) = &mut *self.0.lock();
+        if read_at.elapsed() > BETWEEN_READINGS {
+            // A file that is being written may have none.
+            *keys = keys_in(&settings()).unwrap_or_else(|| keys.clone());
+            *read_at = Instant::now();
+        }
+        Ok(keys.clone())
+    }
+}
 
 pub fn standard() -> AmazonS3Builder {
+    let builder = settings();
+    match keys_in(&builder).filter(|_| keys_in(&AmazonS3Builder::from_env()).is_none()) {
+        Some(keys) => {
+            builder.with_credentials(Arc::new(RenewedKeys((Instant::now(), keys).into())))
+        }
+        None => builder,
+    }
+}
+
+fn keys_in(builder: &AmazonS3Builder) -> Option<Arc<AwsCredential>> {
+    let [key_id, secret_key, token] = SECRETS.map(|key| builder.get_config_value(&key));
+    Some(Arc::new(AwsCredential { key_id: key_id?, secret_key: secret_key?, token }))
+}
+
+fn settings() -> AmazonS3Builder {
     let mut builder = AmazonS3Builder::from_env();
     let has_secrets = builder.get_config_value(&Key::AccessKeyId).is_some();
     let profile = var("AWS_PROFILE").unwrap_or_else(|_| "default".into());

@@ -19,9 +19,11 @@ use super::Object;
 use crate::write::Draft;
 use pivotwell_runtime::failure::raise;
 
-/// The least that S3 takes. It takes at most 10,000 parts, so they grow as they get many.
+/// The least that S3 takes.
 const PART_BYTES: usize = 5 << 20;
-const PARTS_OF_ONE_SIZE: usize = 250;
+/// Some stores want all parts equal. S3 takes at most 10,000, so those after these must grow.
+const EQUAL_PARTS: usize = 5000;
+const PARTS_OF_ONE_SIZE: usize = 64;
 /// One part is filled while another is sent.
 pub const UPLOAD_BYTES: usize = 2 * PART_BYTES;
 
@@ -41,12 +43,27 @@ impl LocalDraft {
         let mut builder = tempfile::Builder::new();
         let replaced = path.metadata().ok().filter(|it| it.is_file());
         let mode = if replaced.is_some() { 0o600 } else { 0o666 };
-        let builder = builder.prefix(".draft-").permissions(PermissionsExt::from_mode(mode));
+        let prefix = draft_prefix(&path);
+        let builder = builder.prefix(&prefix).permissions(PermissionsExt::from_mode(mode));
         let hidden = builder.tempfile_in(folder_of(&path)).map_err(|it| unwritable(&path, &it))?;
+        // The lock ends with the process. Where a disk has no locks, no draft counts as abandoned.
+        let _ = hidden.as_file().try_lock();
         if let Some(replaced) = replaced {
             take_rights(hidden.as_file(), &replaced);
         }
         Ok(Self { path, hidden: BufWriter::with_capacity(WRITE_BYTES, hidden) })
+    }
+
+    /// For a name that may have been written before. It deletes the drafts of that name whose writers have died.
+    pub fn replacing(path: PathBuf) -> Result<Self> {
+        let prefix = draft_prefix(&path);
+        let entries = folder_of(&path).read_dir().into_iter().flatten().flatten();
+        for entry in entries.filter(|it| it.file_name().to_string_lossy().starts_with(&prefix)) {
+            if is_abandoned(&entry.path()).unwrap_or(false) {
+                let _ = std::fs::remove_file(entry.path());
+            }
+        }
+        Self::new(path)
     }
 
     fn persist(self) -> Result<File> {
@@ -87,6 +104,19 @@ impl Draft for LocalDraft {
             persisted.map_err(|it| unwritable(&path, &it.into()))?
         })
     }
+}
+
+fn draft_prefix(path: &Path) -> String {
+    let name = path.file_name().unwrap_or_default();
+    format!(".draft-{:08x}-", crc32fast::hash(name.as_encoded_bytes()))
+}
+
+/// A draft is locked before its first byte is written. An empty one may be about to be, unless it is old.
+fn is_abandoned(draft: &Path) -> io::Result<bool> {
+    let file = std::fs::File::options().write(true).open(draft)?;
+    let metadata = file.metadata()?;
+    let is_old = metadata.modified()?.elapsed().is_ok_and(|age| age.as_secs() > 60);
+    Ok((metadata.len() > 0 || is_old) && file.try_lock().is_ok())
 }
 
 /// A file that replaces another may be read by the same people, and by no others. Where the disk
@@ -158,7 +188,7 @@ impl Upload {
     }
 
     fn part_bytes(&self) -> usize {
-        PART_BYTES * (1 + self.parts / PARTS_OF_ONE_SIZE)
+        PART_BYTES * (1 + self.parts.saturating_sub(EQUAL_PARTS) / PARTS_OF_ONE_SIZE)
     }
 
     /// Starts to send what has been filled, once the part before it is there.

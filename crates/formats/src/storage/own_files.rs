@@ -81,6 +81,12 @@ impl Owner {
         Ok(())
     }
 
+    /// For a folder that it has claimed, and that has been emptied under it.
+    pub fn reclaim(&self, dir: &Path) -> io::Result<()> {
+        create_durably(dir, &dir.join(self.mark))?;
+        self.scratch.iter().try_for_each(|name| fs::create_dir_all(dir.join(name)))
+    }
+
     /// Whether nothing in `dir` says whose it is, though hidden files may be left.
     pub fn is_emptied(&self, dir: &Path) -> bool {
         self.notes.iter().all(|name| dir.join(name).try_exists().is_ok_and(|exists| !exists))
@@ -104,7 +110,8 @@ impl Owner {
 }
 
 fn holds_ids(file: &Path) -> bool {
-    const SIZES: std::ops::RangeInclusive<u64> = 16..=64;
+    /// A note lies within one sector.
+    const SIZES: std::ops::RangeInclusive<u64> = 16..=512;
     let is_of_an_id = |byte: &u8| byte.is_ascii_hexdigit() || b"- \n".contains(byte);
     file.metadata().is_ok_and(|it| SIZES.contains(&it.len()))
         && fs::read(file).is_ok_and(|text| text.iter().all(is_of_an_id))

@@ -26,7 +26,7 @@ use super::link::{Link, Login, Pass, Server};
 use super::reminder::remind;
 use super::{ctrl_c, script};
 
-/// How long a ping may go unanswered if there is another coordinator to turn to, and if not.
+/// How long a ping may go unanswered if another coordinator could go on in its place, and if not.
 const SILENCE: Duration = Duration::from_secs(2);
 const SILENCE_OF_THE_ONLY: Duration = Duration::from_secs(60);
 /// How long a statement may go unserved: while some coordinator listens, and while none does.
@@ -177,13 +177,44 @@ impl Client {
         say: &dyn Fn(&str),
     ) -> Result<(), Trouble> {
         journey.served_since = None;
-        let link = self.linked(say).await?;
+        let (link, is_repeatable) = (self.linked(say).await?, script::is_repeatable(sql));
         if journey.result.is_none() {
-            let mut others = journey.start(&link, sql, sink).await?;
+            if !is_repeatable {
+                // It has one try, which a link that broke while idle would waste.
+                self.unless_silent(&link, true, link.greet()).await??;
+            }
+            let starting = journey.start(&link, sql, sink);
+            let mut others = self.unless_silent(&link, is_repeatable, starting).await??;
             others.retain(|other| self.servers.iter().all(|it| it.address != other.address));
             self.servers.extend(others);
         }
         let Some(result) = journey.result else { return Ok(()) };
+        let can_move = matches!(result, ResultId::Query(_)) || is_repeatable;
+        self.unless_silent(&link, can_move, self.read(&link, result, journey, sink)).await?
+    }
+
+    /// Gives a silent coordinator up early, if the `work` `can_move` to another and nothing is lost by that.
+    async fn unless_silent<T>(
+        &self,
+        link: &Link,
+        can_move: bool,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Trouble> {
+        let may_leave = can_move && self.servers.len() > 1 && !link.has_transaction();
+        tokio::select! {
+            biased;
+            outcome = work => Ok(outcome),
+            () = link.until_silent(SILENCE), if may_leave => Err(no_answer()),
+        }
+    }
+
+    async fn read(
+        &self,
+        link: &Link,
+        result: ResultId,
+        journey: &mut Journey,
+        sink: &mut Sink<'_>,
+    ) -> Result<(), Trouble> {
         let (received, confirmations) = watch::channel(journey.rows);
         let position =
             Position { result, rows: journey.rows, checkpoint: Some(journey.checkpoint) };
@@ -209,7 +240,7 @@ impl Client {
                 journey.checkpoint = checkpoint.unwrap_or_default();
                 reading.send_replace(false);
                 for batch in held.drain(..) {
-                    pass_on(&batch, sink, &link).await?;
+                    pass_on(&batch, sink, link).await?;
                 }
                 reading.send_replace(true);
             }
@@ -225,15 +256,15 @@ impl Client {
             return Ok(link);
         }
         let patience = if self.servers.len() > 1 { SILENCE } else { SILENCE_OF_THE_ONLY };
-        let link =
-            Link::dial(&self.servers[self.current], &self.login, self.pass.clone(), patience);
+        let server = &self.servers[self.current];
+        let link = Link::dial(server, &self.login, self.pass.clone(), SILENCE_OF_THE_ONLY);
         let link = match tokio::time::timeout(patience.min(TIME_TO_DIAL), link).await {
             Ok(dialled) => dialled.map_err(|error| Trouble::Absent(innermost(&*error)))?,
-            Err(_) => return Err(Trouble::Passing(anyhow!("it does not answer"))),
+            Err(_) => return Err(no_answer()),
         };
-        match link.greet().await {
+        match self.unless_silent(&link, true, link.greet()).await? {
             Err(status) if status.code() == Code::Unauthenticated && self.pass.forget() => {
-                link.greet().await?;
+                self.unless_silent(&link, true, link.greet()).await??;
                 say("logged in again");
             }
             greeted => greeted?,
@@ -257,10 +288,6 @@ impl Journey {
         sql: &str,
         sink: &mut Sink<'_>,
     ) -> Result<Vec<Server>, Trouble> {
-        if !script::is_repeatable(sql) {
-            // It has one try, which a link that broke while idle would waste.
-            link.greet().await?;
-        }
         ctrl_c::check()
             .map_err(|error| fatal(if self.sent { Error::cancelled() } else { error }))?;
         self.sent = true;
@@ -348,6 +375,10 @@ fn cancel_on_interrupt(
             () = insist => {}
         }
     })))
+}
+
+fn no_answer() -> Trouble {
+    Trouble::Passing(anyhow!("it does not answer"))
 }
 
 fn fatal(error: impl Into<anyhow::Error>) -> Trouble {

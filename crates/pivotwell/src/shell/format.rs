@@ -196,7 +196,8 @@ fn write_field(out: &mut impl Write, at: usize, value: Option<&str>) -> std::io:
     let is_special = |byte| matches!(byte, b',' | b'"' | b'\n' | b'\r');
     out.write_all(if at == 0 { b"" } else { b"," })?;
     match value {
-        Some(text) if text.is_empty() || text.bytes().any(is_special) => {
+        // To PostgreSQL, a line of `\.` is the end of the data.
+        Some(text) if matches!(text, "" | "\\.") || text.bytes().any(is_special) => {
             write!(out, "\"{}\"", text.replace('"', "\"\""))
         }
         Some(text) => out.write_all(text.as_bytes()),

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use pivotwell_coordinator::listener::is_local;
 use pivotwell_server::flight::ALPN;
 use pivotwell_server::flight::contract::{
-    BETWEEN_TOKEN_AND_SESSION, Position, SESSION_HEADER, USER_HEADER,
+    BETWEEN_TOKEN_AND_SESSION, Position, SESSION_HEADER, TRANSACTION_HEADER, USER_HEADER,
 };
 use pivotwell_transport::certificates::crypto_for_clients;
 use prost::Message;
@@ -32,6 +32,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tokio_stream::wrappers::WatchStream;
 use tokio_util::either::Either;
+use tokio_util::io::InspectReader;
 use tonic::metadata::{AsciiMetadataValue, MetadataValue};
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Request, Response, Status, Streaming};
@@ -41,6 +42,7 @@ use crate::cluster::DEFAULT_PORT;
 const AUTHORIZATION: &str = "authorization";
 /// A coordinator that has sent nothing for this long is asked whether it is there.
 const PING_AFTER: Duration = Duration::from_secs(1);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 /// Larger than a stream's, so that an answer which is not being read does not hold up its cancelling.
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
@@ -78,6 +80,8 @@ pub struct Link {
     login: Arc<Login>,
     pass: Pass,
     has_used_tls: Arc<AtomicBool>,
+    bytes_heard: Arc<AtomicU64>,
+    has_transaction: Arc<AtomicBool>,
 }
 
 impl Pass {
@@ -106,9 +110,10 @@ impl Link {
         };
         let (host, authority) = (host.trim_matches(['[', ']']).to_owned(), login.authority.clone());
         let has_used_tls = Arc::new(AtomicBool::new(needs_tls || authority.is_some()));
-        let uses_tls = has_used_tls.clone();
+        let bytes_heard = Arc::<AtomicU64>::default();
+        let (uses_tls, heard) = (has_used_tls.clone(), bytes_heard.clone());
         let connector = tower::service_fn(move |_| {
-            open(host.clone(), port, authority.clone(), uses_tls.clone())
+            open(host.clone(), port, authority.clone(), uses_tls.clone(), heard.clone())
         });
         let endpoint = Endpoint::from_shared(format!("http://{server}"))?
             .http2_keep_alive_interval(PING_AFTER)
@@ -117,7 +122,25 @@ impl Link {
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
         let channel = endpoint.connect_with_connector(connector).await?;
         let calls = FlightServiceClient::new(channel).max_decoding_message_size(usize::MAX);
-        Ok(Self { calls, login: Arc::new(login.clone()), pass, has_used_tls })
+        let (login, has_transaction) = (Arc::new(login.clone()), Arc::default());
+        Ok(Self { calls, login, pass, has_used_tls, bytes_heard, has_transaction })
+    }
+
+    /// As of the last reply that was no error.
+    pub fn has_transaction(&self) -> bool {
+        self.has_transaction.load(Relaxed)
+    }
+
+    /// Completes once a ping has gone unanswered for `patience`. Pings are sent only during a call.
+    /// Time in which this process stands still does not count.
+    pub async fn until_silent(&self, patience: Duration) {
+        let mut silence = Duration::ZERO;
+        while silence < PING_AFTER + patience {
+            let before = self.bytes_heard.load(Relaxed);
+            tokio::time::sleep(BETWEEN_LOOKS).await;
+            let is_silent = self.bytes_heard.load(Relaxed) == before;
+            silence = if is_silent { silence + BETWEEN_LOOKS } else { Duration::ZERO };
+        }
     }
 
     /// The coordinator at a location that this one has given.
@@ -176,6 +199,7 @@ impl Link {
     fn keep_pass<T>(&self, reply: Response<T>) -> T {
         if let Some(pass) = reply.metadata().get(AUTHORIZATION) {
             *self.pass.0.lock() = Some(Held::Whole(pass.clone()));
+            self.has_transaction.store(reply.metadata().contains_key(TRANSACTION_HEADER), Relaxed);
         }
         reply.into_inner()
     }
@@ -187,10 +211,14 @@ async fn open(
     port: u16,
     authority: Option<PathBuf>,
     uses_tls: Arc<AtomicBool>,
+    bytes_heard: Arc<AtomicU64>,
 ) -> io::Result<TokioIo<impl AsyncRead + AsyncWrite + Unpin>> {
     let socket = TcpStream::connect((&*host, port)).await?;
     socket.set_nodelay(true)?;
-    if !uses_tls.load(Relaxed) && is_local(socket.peer_addr()?.ip()) {
+    let is_plain = !uses_tls.load(Relaxed) && is_local(socket.peer_addr()?.ip());
+    let count = move |bytes: &[u8]| _ = bytes_heard.fetch_add(bytes.len() as u64, Relaxed);
+    let socket = InspectReader::new(socket, count);
+    if is_plain {
         return Ok(TokioIo::new(Either::Left(socket)));
     }
     uses_tls.store(true, Relaxed);

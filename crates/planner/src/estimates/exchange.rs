@@ -37,6 +37,8 @@ pub struct Exchange {
     /// The limit takes the first rows by this number of a recursion's round. So with enough rows no
     /// further round is begun, but those that have begun are finished.
     pub by_round: Option<ColumnId>,
+    /// If its reader takes the first rows of a series: those of the slices up to the first that has yet to commit.
+    pub leading: Option<Rows>,
     /// An output with no rows is never lost, but can be made again for the sake of another that its
     /// slice wrote, and then have some. So none is passed over, and nothing is pruned for it.
     pub may_gain_rows: bool,
@@ -83,6 +85,7 @@ impl Exchange {
             samples: Vec::new(),
             enough: None,
             by_round: None,
+            leading: None,
             may_gain_rows: false,
             is_cut_short: false,
             intact: true,
@@ -134,7 +137,7 @@ impl Exchange {
     /// Whether it may be sealed at once. Rows that may not come back if they are lost count only as
     /// far as there are enough without any one holder.
     pub fn has_enough(&self) -> bool {
-        let rows = self.size.rows.0;
+        let rows = self.leading.unwrap_or(self.size.rows).0;
         let Some(Rows(enough)) = self.enough.filter(|enough| rows >= enough.0) else {
             return false;
         };
@@ -145,7 +148,7 @@ impl Exchange {
         for output in self.outputs.iter().filter(|output| output.count_varies) {
             *at_risk.entry(output.holder).or_default() += output.size.rows.0;
         }
-        at_risk.values().all(|own| rows - own >= enough)
+        at_risk.values().all(|own| rows.saturating_sub(*own) >= enough)
     }
 
     /// Unlike the rest of a sketch this is relied on, so it must have seen every row for good.

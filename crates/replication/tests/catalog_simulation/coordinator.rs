@@ -5,11 +5,12 @@ use std::rc::Rc;
 
 use pivotwell_protocol::{CommitId, EpochId, RecordEnd, RecordSpan, ReplicaStatus};
 use pivotwell_replication::{
-    Availability, Candidate, Epoch, Evidence, LEAP, LocalRecord, LoggedCommit, ReplicaSet, Report,
-    SeenCommits, Verdict, has_leapt, judge,
+    Availability, Candidate, Epoch, Evidence, LocalRecord, LoggedCommit, Origin, ReplicaSet,
+    Report, SeenCommits, Verdict, has_leapt, judge, renews,
 };
 use rand::RngExt;
 
+use crate::files::Writer;
 use crate::world::{Catalog, Message, Outcome, Violation, World};
 
 #[derive(Default)]
@@ -18,6 +19,7 @@ pub struct Coordinator {
     pub is_paused: bool,
     pub has_lapsed: bool,
     pub is_proven: bool,
+    pub is_accepting: bool,
     /// The commit id in its folder.
     pub record: Option<CommitId>,
     period: u64,
@@ -27,7 +29,10 @@ pub struct Coordinator {
     cache: Cache,
     /// What each worker last said, and in which of its runs.
     pub heard: BTreeMap<usize, (u64, ReplicaStatus)>,
-    ahead: BTreeMap<usize, CommitId>,
+    pub ahead: BTreeMap<usize, CommitId>,
+    /// The workers that it cannot reach.
+    pub cut_off: BTreeSet<usize>,
+    pub writer: Writer,
     /// The answers of the replicas that have yet to be weighed, and the period before they were asked.
     asked: Option<(u64, BTreeMap<usize, ReplicaStatus>)>,
     /// The changes that wait for a quorum.
@@ -60,7 +65,7 @@ impl Coordinator {
         self.seen.first_number() == catalog.log.last().map(|it| it.number)
     }
 
-    fn end_period(&mut self) {
+    pub fn end_period(&mut self) {
         (self.period, self.is_proven) = (self.period + 1, false);
     }
 }
@@ -72,7 +77,7 @@ impl World {
     }
 
     /// The start of each transaction. False if the coordinator has had to start again.
-    fn refresh(&mut self, at: usize) -> bool {
+    pub fn refresh(&mut self, at: usize) -> bool {
         let (own, catalog) = (&mut self.coordinators[at], &self.database);
         let is_new_run = own.run.replace(self.run) != Some(self.run);
         if (std::mem::take(&mut own.has_lapsed) || is_new_run) && self.rules.proves_again {
@@ -102,12 +107,12 @@ impl World {
         true
     }
 
-    fn refresh_proven(&mut self, at: usize) -> bool {
+    pub fn refresh_proven(&mut self, at: usize) -> bool {
         self.refresh(at) && self.coordinators[at].is_proven
     }
 
     /// A transaction that leaves no commit id for the disks.
-    fn write(&mut self, at: usize, change: impl FnOnce(&mut Catalog)) {
+    pub fn write(&mut self, at: usize, change: impl FnOnce(&mut Catalog)) {
         let catalog = Rc::make_mut(&mut self.database);
         catalog.revision += 1;
         change(catalog);
@@ -123,7 +128,7 @@ impl World {
         }
     }
 
-    fn commit(&mut self, at: usize, change: impl FnOnce(&mut Catalog)) -> CommitId {
+    pub fn commit(&mut self, at: usize, change: impl FnOnce(&mut Catalog)) -> CommitId {
         let is_last = |tried: &CommitId| {
             self.database
                 .epochs
@@ -143,12 +148,16 @@ impl World {
         *self.coordinators[at].tried.insert(CommitId { revision: self.database.revision, epoch })
     }
 
-    fn serves(&self, at: usize, worker: usize) -> bool {
-        let (heard, now) = (self.coordinators[at].heard.get(&worker), &self.workers[worker]);
-        now.is_up && heard.is_some_and(|(run, _)| *run == now.run)
+    pub fn reaches(&self, at: usize, worker: usize) -> bool {
+        self.workers[worker].is_up && !self.coordinators[at].cut_off.contains(&worker)
     }
 
-    fn number_of(&self, worker: &str) -> usize {
+    pub fn serves(&self, at: usize, worker: usize) -> bool {
+        let (heard, now) = (self.coordinators[at].heard.get(&worker), &self.workers[worker]);
+        self.reaches(at, worker) && heard.is_some_and(|(run, _)| *run == now.run)
+    }
+
+    pub fn number_of(&self, worker: &str) -> usize {
         self.workers.iter().position(|it| it.replica.worker == worker).unwrap()
     }
 
@@ -158,7 +167,7 @@ impl World {
             && own.heard.get(&worker).is_some_and(|it| it.1.has(commit))
     }
 
-    fn is_on_a_quorum(&self, at: usize, commit: CommitId) -> bool {
+    pub fn is_on_a_quorum(&self, at: usize, commit: CommitId) -> bool {
         let set = &self.coordinators[at].cache.set;
         let has = |worker: &str| self.has(at, self.number_of(worker), commit);
         match self.rules.has_quorum {
@@ -169,21 +178,22 @@ impl World {
 
     /// A worker's inventory.
     pub fn hear(&mut self, at: usize, worker: usize) {
-        if self.workers[worker].is_up && self.refresh(at) {
+        if self.reaches(at, worker) && self.refresh(at) {
             let (own, now) = (&mut self.coordinators[at], &self.workers[worker]);
-            let status = now.disk.status();
+            let mut status = now.disk.status();
             match self.database.epochs.first_unknown(&status) {
                 Some(commit) if own.ahead.insert(worker, commit).is_none() => own.end_period(),
                 Some(_) => {}
                 None => drop(own.ahead.remove(&worker)),
             }
+            self.database.epochs.vet(&mut status);
             own.heard.insert(worker, (now.run, status));
         }
     }
 
     pub fn change(&mut self, at: usize) {
         if self.refresh_proven(at) && !self.database.set.members.is_empty() {
-            let id = self.rng.random();
+            let Some(id) = self.end_write(at) else { return };
             let commit =
                 self.commit(at, |catalog| _ = catalog.changes.insert(id, catalog.revision));
             if self.coordinators[at].has_seen_all_of(&self.database) {
@@ -198,8 +208,10 @@ impl World {
         let workers = self.workers.iter().enumerate().map(|(number, worker)| Candidate {
             replica: worker.replica.clone(),
             availability: match (worker.is_retiring, self.serves(at, number)) {
-                (true, true) if number % 2 == 1 => Availability::Draining,
-                (true, _) => Availability::Retiring,
+                (true, true) if number % 2 == 1 && self.rules.keeps_two_replicas => {
+                    Availability::Draining
+                }
+                (true, serves) if serves || number % 2 == 0 => Availability::Retiring,
                 (_, true) => Availability::Serving,
                 // The first has the lease.
                 _ if at == 0 => Availability::Overdue,
@@ -218,13 +230,15 @@ impl World {
         };
         let (catalog, own) = (&self.database, &self.coordinators[at]);
         let wanted = catalog.set.wanted(&self.candidates(at));
-        let commits =
-            catalog.epochs.0.iter().map(|(&epoch, it)| CommitId { revision: it.committed, epoch });
+        let is_renewed = self.is_renewed(at);
         for (&number, (run, status)) in &own.heard {
             let worker = &self.workers[number].replica;
             let is_replica = catalog.set.contains(&worker.worker) || wanted.contains(worker);
-            if is_replica && self.serves(at, number) && !status.has(mark.commit) {
-                let known = commits.clone().chain(status.commits()).collect();
+            let has_forgotten = status.last_commit.is_none() || status.is_suspect();
+            let may_be_told = !own.ahead.contains_key(&number)
+                && (!has_forgotten || is_renewed || own.is_accepting);
+            if is_replica && may_be_told && self.serves(at, number) && !status.has(mark.commit) {
+                let known = catalog.epochs.replaceable_on(status, 0);
                 let end = RecordEnd {
                     span: RecordSpan { since: 0, mark },
                     known,
@@ -243,7 +257,8 @@ impl World {
             return;
         }
         worker.is_damaged &= !worker.disk.extend(&message);
-        let (own, status) = (&mut self.coordinators[at], worker.disk.status());
+        let (own, mut status) = (&mut self.coordinators[at], worker.disk.status());
+        message.catalog.epochs.vet(&mut status);
         if !is_answered || own.process != process {
             return;
         }
@@ -254,21 +269,39 @@ impl World {
         }
     }
 
-    pub fn confirm(&mut self, at: usize) {
+    pub fn confirm(&mut self, at: usize) -> Outcome {
         for (id, commit) in std::mem::take(&mut self.coordinators[at].unconfirmed) {
             let is_on_a_quorum = self.is_on_a_quorum(at, commit);
             if is_on_a_quorum && self.rules.looks_after_the_quorum && !self.refresh(at) {
-                return;
+                return Ok(());
             }
             let is_given_up = has_leapt(commit.revision, self.coordinators[at].cache.revision);
             if is_on_a_quorum && self.is_on_a_quorum(at, commit) && !is_given_up {
                 self.coordinators[at].record = self.coordinators[at].record.max(Some(commit));
                 self.confirmed.insert(id);
                 self.note("confirmed", (at, commit));
+                let replicas = BTreeSet::from_iter(self.database.set.workers());
+                if self.database.owes_two_replicas && replicas.len() < 2 {
+                    return Err(Violation::OneDisk);
+                }
             } else {
                 self.coordinators[at].unconfirmed.push((id, commit));
             }
         }
+        Ok(())
+    }
+
+    /// What the replicas answer if they are asked now. The only coordinator need not ask.
+    pub fn is_renewed(&self, at: usize) -> bool {
+        let report = |worker: &str| match self.number_of(worker) {
+            it if self.serves(at, it) => {
+                Report::of(&self.workers[it].disk.status(), &self.database.epochs)
+            }
+            _ => Report::Silent,
+        };
+        !(self.rules.renews_proofs && self.needs_renewals)
+            || self.coordinators.len() == 1
+            || renews(&self.database.set, report)
     }
 
     /// Every disk learns the last commit's id, once a quorum has it.
@@ -276,6 +309,7 @@ impl World {
         let last = self.refresh_proven(at).then(|| self.database.epochs.last_commit()).flatten();
         if let Some(last) =
             last.filter(|it| self.serves(at, number) && self.is_on_a_quorum(at, *it))
+            && self.is_renewed(at)
         {
             let worker = &mut self.workers[number];
             worker.disk.remember(last);
@@ -286,15 +320,22 @@ impl World {
     pub fn review(&mut self, at: usize) {
         if self.refresh_proven(at)
             && let Some(mut next) = self.database.set.next(&self.candidates(at))
+            && self.is_renewed(at)
         {
             next.previous.retain(|_| self.rules.changes_in_two_steps);
             self.note("set changed", (at, Vec::from_iter(next.workers()), next.members.len()));
-            self.commit(at, |catalog| catalog.set = next);
+            let is_retired = |it: usize| self.workers[it].is_retiring && it.is_multiple_of(2);
+            let has_retired = self.database.set.workers().any(|it| is_retired(self.number_of(it)));
+            self.commit(at, |catalog| {
+                catalog.owes_two_replicas |= next.previous.is_empty() && next.members.len() > 1;
+                catalog.owes_two_replicas &= !has_retired;
+                catalog.set = next;
+            });
         }
     }
 
     pub fn answer(&mut self, at: usize) -> Outcome {
-        if !self.coordinators[at].is_proven || !self.refresh(at) {
+        if !self.coordinators[at].is_proven || !self.refresh(at) || !self.is_renewed(at) {
             return Ok(());
         }
         let own = &mut self.coordinators[at];
@@ -331,116 +372,91 @@ impl World {
         }
     }
 
-    fn verdict(&self, at: usize, answers: &BTreeMap<usize, ReplicaStatus>) -> Verdict {
+    /// With whether it would be current if the disks that are ahead were empty, and whether it is doubtful.
+    fn verdict(
+        &self,
+        at: usize,
+        answers: &BTreeMap<usize, ReplicaStatus>,
+    ) -> (Verdict, bool, bool) {
         let (own, catalog) = (&self.coordinators[at], &self.database);
         let name = |number: &usize| self.workers[*number].replica.worker.clone();
-        let reports =
-            answers.iter().map(|(it, status)| (name(it), Report::of(status, &catalog.epochs)));
-        let ahead = own.ahead.iter().filter(|(_, commit)| !catalog.epochs.know(**commit));
-        judge(&Evidence {
+        let report = |status| match Report::of(status, &catalog.epochs) {
+            Report::WasAway if !self.rules.doubts_the_absent => Report::Agrees,
+            report => report,
+        };
+        let reports = answers.iter().map(|(it, status)| (name(it), report(status)));
+        let ahead = own.ahead.iter().filter(|(_, commit)| !catalog.epochs.account_for(**commit));
+        let evidence = Evidence {
             set: &catalog.set,
             reports: &reports.chain(ahead.map(|(it, _)| (name(it), Report::Ahead))).collect(),
             local_record: match own.record {
-                Some(commit) if !catalog.epochs.know(commit) => LocalRecord::Ahead,
-                Some(_) if self.coordinators.len() == 1 => LocalRecord::Complete,
-                _ => LocalRecord::Partial,
+                Some(commit) if LocalRecord::is_ahead(commit, &catalog.epochs) => {
+                    LocalRecord::Ahead
+                }
+                Some(_) => LocalRecord::Intact,
+                None => LocalRecord::Lost,
             },
-            has_moved: catalog.home != self.identity,
-            has_stored_tables: self.has_stored_tables,
-            has_waited: true,
-        })
+            origin: match catalog.home {
+                home if home == self.identity => Origin::Same,
+                home if home.copy == self.identity.copy => Origin::Standby,
+                _ if !self.rules.doubts_the_absent => Origin::Standby,
+                _ => Origin::Copy,
+            },
+            has_commits: catalog.epochs.last_commit().is_some(),
+        };
+        let verdict = judge(&evidence);
+        let may_outvote = verdict == Verdict::Stale && evidence.holds_without_those_ahead();
+        (verdict, may_outvote, evidence.rests_on_doubtful_disks())
     }
 
     pub fn weigh(&mut self, at: usize) -> Outcome {
         if self.refresh(at)
             && let Some((period, answers)) = self.coordinators[at].asked.take()
-            && self.verdict(at, &answers) == Verdict::Current
             && period == self.coordinators[at].period
         {
-            self.believe(at);
-            self.note("proven", at);
+            match self.verdict(at, &answers) {
+                (Verdict::Current, _, is_doubtful) => {
+                    if is_doubtful {
+                        self.write(at, |it| it.doubtfully_proven_at = it.revision);
+                    }
+                    self.believe(at);
+                    self.note("proven", at);
+                }
+                (_, true, _) => self.outvote(at),
+                _ => {}
+            }
         }
         self.release_answer(at)
     }
 
-    fn believe(&mut self, at: usize) {
+    pub fn last_commit_of(&self, at: usize, worker: &str) -> Option<CommitId> {
+        let (_, status) = self.coordinators[at].heard.get(&self.number_of(worker))?;
+        status.last_commit.filter(|_| !status.is_suspect())
+    }
+
+    fn outvote(&mut self, at: usize) {
+        let (own, mut seen) = (self.database.history(), Vec::new());
+        for (&number, &ahead) in &self.coordinators[at].ahead {
+            let is_outvoted = |theirs: &&Rc<Catalog>| {
+                self.serves(at, number)
+                    && theirs.epochs.have(ahead)
+                    && own.outvotes(&theirs.history(), |it| self.last_commit_of(at, it))
+            };
+            match self.workers[number].disk.replica.as_ref().filter(is_outvoted) {
+                Some(theirs) => seen.extend(theirs.epochs.accounted_for()),
+                None => return,
+            }
+        }
+        if !seen.is_empty() {
+            self.note("outvoted", at);
+            self.commit(at, |catalog| catalog.give_up(seen));
+        }
+    }
+
+    pub fn believe(&mut self, at: usize) {
         Rc::make_mut(&mut self.database).home = self.identity;
         let own = &mut self.coordinators[at];
         (own.is_proven, own.record) = (true, own.record.max(self.database.epochs.last_commit()));
         own.ahead.clear();
-    }
-
-    /// `ALTER SYSTEM RECOVER CATALOG`.
-    pub fn recover(&mut self, at: usize) -> Outcome {
-        (0..self.workers.len()).for_each(|worker| self.hear(at, worker));
-        let live =
-            self.workers.iter().filter(|it| it.is_up).filter_map(|it| it.disk.replica.clone());
-        let is_later = |it: &Rc<Catalog>| {
-            !self.database.descends_from(it.epochs.last_commit())
-                && it.descends_from(self.database.epochs.last_commit())
-        };
-        if let Some(replica) = live.filter(is_later).max_by_key(|it| it.epochs.last_commit())
-            && self.refresh(at)
-        {
-            self.write(at, |catalog| {
-                catalog.revision = catalog.revision.max(replica.revision + 1);
-                catalog.changes =
-                    replica.changes.keys().map(|id| (*id, catalog.revision)).collect();
-                (catalog.epochs, catalog.set) = (replica.epochs.clone(), replica.set.clone());
-                catalog.recoveries += 1;
-            });
-            self.coordinators[at].end_period();
-            self.note("recovered", (at, replica.epochs.last_commit()));
-        }
-        self.ask_replicas(at);
-        self.weigh(at)
-    }
-
-    /// `ALTER WORKER … RETIRE` of one that is away, whose disk is gone for good.
-    pub fn give_up(&mut self, at: usize, number: usize) {
-        let serves = |worker: &str| self.serves(at, self.number_of(worker));
-        let rest = self.database.set.without(&self.workers[number].replica.worker);
-        let rest =
-            rest.filter(|rest| !self.database.set.is_quorum(serves) && rest.is_quorum(serves));
-        if let Some(rest) = rest.filter(|_| self.refresh_proven(at)) {
-            self.destroy(number);
-            self.note("gave up", number);
-            self.commit(at, |catalog| catalog.set = rest);
-        }
-    }
-
-    /// `ALTER SYSTEM ACCEPT CATALOG`, by an administrator who sees it through. If the absent workers
-    /// matter to any set's quorum, their disks are gone for good, as the statement asserts.
-    pub fn accept(&mut self, at: usize) -> Outcome {
-        self.settle(at)?;
-        let present = self.workers.iter().filter(|it| it.is_up).map(|it| it.replica.clone());
-        let present = Vec::from_iter(present);
-        let (forced, is_proven) =
-            (self.database.set.forced(&present), self.coordinators[at].is_proven);
-        if present.is_empty() || is_proven && forced.is_none() {
-            return Ok(());
-        }
-        let is_absent = |name: &str| present.iter().all(|it| it.worker != name);
-        if forced.is_some() || self.sets.iter().any(|set| set.could_hide_a_commit(is_absent)) {
-            let absent = (0..self.workers.len()).filter(|&it| !self.workers[it].is_up);
-            Vec::from_iter(absent).into_iter().for_each(|it| self.destroy(it));
-        }
-        let own = &self.coordinators[at];
-        let latest = own.ahead.values().copied().chain(own.record).map(|it| it.revision).max();
-        self.note("accepted", (at, is_proven, forced.is_some()));
-        self.commit(at, |catalog| {
-            if !is_proven {
-                catalog.revision = catalog.revision.max(latest.unwrap_or(0)) + LEAP;
-                catalog.epochs.0.values_mut().for_each(|it| it.doubted = true);
-            }
-            catalog.set = forced.unwrap_or(catalog.set.clone());
-        });
-        if !is_proven {
-            self.confirmed.retain(|id| self.database.changes.contains_key(id));
-        }
-        self.believe(at);
-        self.settle(at)?;
-        (0..self.workers.len()).for_each(|worker| self.tell(at, worker));
-        Ok(())
     }
 }

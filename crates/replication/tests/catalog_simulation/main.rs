@@ -1,11 +1,14 @@
-//! Runs the catalog's three rules through random histories of faults, with the functions that the
-//! coordinator and the workers use. `PIVOTWELL_SEEDS=100000` makes it long.
+//! Runs the catalog's rules through random histories of faults, with the functions that the
+//! coordinator and the workers use. `PIVOTWELL_SEEDS=100000` makes it long, and `PIVOTWELL_FIRST_SEED`
+//! gives it other seeds.
 //!
-//! It checks that no answer lacks a confirmed change or mixes two histories, and that in the end a
-//! backup of any age recovers every confirmed change.
+//! It checks that no answer lacks a confirmed change or mixes two histories, that no recovery
+//! takes one away and none loses its file, and that in the end a backup of any age recovers every confirmed change.
 
+mod administrator;
 mod coordinator;
 mod faults;
+mod files;
 mod world;
 
 use std::collections::BTreeSet;
@@ -18,15 +21,21 @@ const ALL_RULES: Rules = Rules {
     proves_again: true,
     looks_after_the_quorum: true,
     changes_in_two_steps: true,
+    commits_before_deleting: true,
+    gives_up_by_id: true,
+    keeps_two_replicas: true,
+    renews_proofs: true,
+    doubts_the_absent: true,
 };
 /// Enough to find each rule's absence.
-const SEEDS: u64 = 3000;
+const SEEDS: u64 = 10_000;
 
 #[test]
 fn no_confirmed_change_is_lost_and_no_answer_is_old() {
     let seeds = std::env::var("PIVOTWELL_SEEDS").map_or(SEEDS, |it| it.parse().unwrap());
+    let first = std::env::var("PIVOTWELL_FIRST_SEED").map_or(0, |it| it.parse().unwrap());
     let mut totals = world::Counts::new();
-    for seed in 0..seeds {
+    for seed in first..first + seeds {
         let mut world = World::new(seed, ALL_RULES);
         if let Err(violation) = world.run() {
             panic!("seed {seed}: {violation:?}, after\n{}", world.events.join("\n"));
@@ -38,6 +47,7 @@ fn no_confirmed_change_is_lost_and_no_answer_is_old() {
     }
     println!("{seeds} seeds: {totals:#?}");
     // Rules that refused everything would pass too.
+    assert!(totals["ended with a proof"] * 10 > seeds * 7);
     for (event, least) in [("confirmed", 5), ("answered", 5), ("set changed", 1), ("recovered", 1)]
     {
         assert!(totals[event] >= least * seeds, "{event}: {}", totals[event]);
@@ -77,5 +87,35 @@ fn a_confirmation_without_a_last_look_at_the_database_gives_an_old_answer() {
 #[test]
 fn a_set_that_changes_in_one_step_gives_an_old_answer() {
     let found = violations_with(Rules { changes_in_two_steps: false, ..ALL_RULES });
+    assert!(found.contains(&Violation::OldAnswer), "{found:?}");
+}
+
+#[test]
+fn a_deletion_on_the_word_of_one_database_loses_a_file() {
+    let found = violations_with(Rules { commits_before_deleting: false, ..ALL_RULES });
+    assert!(found.contains(&Violation::LostFile), "{found:?}");
+}
+
+#[test]
+fn an_acceptance_that_covers_all_lower_revisions_takes_a_change_away() {
+    let found = violations_with(Rules { gives_up_by_id: false, ..ALL_RULES });
+    assert!(found.contains(&Violation::TakenChange), "{found:?}");
+}
+
+#[test]
+fn a_set_that_drains_to_one_member_confirms_on_one_disk() {
+    let found = violations_with(Rules { keeps_two_replicas: false, ..ALL_RULES });
+    assert!(found.contains(&Violation::OneDisk), "{found:?}");
+}
+
+#[test]
+fn a_proof_that_is_not_renewed_gives_an_old_answer() {
+    let found = violations_with(Rules { renews_proofs: false, ..ALL_RULES });
+    assert!(found.contains(&Violation::OldAnswer), "{found:?}");
+}
+
+#[test]
+fn workers_that_were_given_up_and_vouch_give_an_old_answer() {
+    let found = violations_with(Rules { doubts_the_absent: false, ..ALL_RULES });
     assert!(found.contains(&Violation::OldAnswer), "{found:?}");
 }

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use pivotwell_protocol::{CommitId, RecordEnd, ReplicaMark, ReplicaStatus};
-use pivotwell_replication::{Epochs, LoggedCommit, Replica, ReplicaSet};
+use pivotwell_replication::{Epoch, Epochs, History, LoggedCommit, Replica, ReplicaSet};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::coordinator::Coordinator;
+use crate::files::Files;
 
-const STEPS: usize = 600;
+const STEPS: usize = 700;
 
 #[derive(Clone, Copy)]
 pub struct Rules {
@@ -22,6 +23,15 @@ pub struct Rules {
     pub proves_again: bool,
     pub looks_after_the_quorum: bool,
     pub changes_in_two_steps: bool,
+    /// Otherwise the files of a closed epoch are deleted with no new commit.
+    pub commits_before_deleting: bool,
+    /// Otherwise a history that is a leap ahead replaces any other.
+    pub gives_up_by_id: bool,
+    /// Otherwise a drain counts as a retirement.
+    pub keeps_two_replicas: bool,
+    pub renews_proofs: bool,
+    /// Otherwise a replica that may have been given up vouches like any other.
+    pub doubts_the_absent: bool,
 }
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +42,12 @@ pub enum Violation {
     MixedAnswer,
     /// No replica has a confirmed change.
     LostChange,
+    /// A recovery has taken a confirmed change from the catalog.
+    TakenChange,
+    /// The file of a confirmed change has been deleted.
+    LostFile,
+    /// A change was confirmed by one replica, though no administrator had shrunk the set.
+    OneDisk,
     /// The replicas are intact and agree, and yet a recovery does not end in a proof.
     Stuck,
 }
@@ -50,7 +66,26 @@ pub struct Catalog {
     pub log: Vec<LoggedCommit>,
     pub recoveries: u64,
     /// The identity of the database in which it was last proven.
-    pub home: u64,
+    pub home: Identity,
+    pub forced_at: u64,
+    pub doubtfully_proven_at: u64,
+    /// The set has had two members, and nobody has been retired or given up since.
+    pub owes_two_replicas: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Identity {
+    pub copy: u64,
+    pub timeline: u64,
+}
+
+/// A primary that still runs, though a standby has been promoted.
+pub struct OldPrimary {
+    pub database: Rc<Catalog>,
+    pub run: u64,
+    pub identity: Identity,
+    /// The one that still uses it.
+    pub coordinator: usize,
 }
 
 #[derive(Clone, Default)]
@@ -59,6 +94,7 @@ pub struct Disk {
     pub replica: Option<Rc<Catalog>>,
     pub was_put_back: bool,
     pub was_renamed: bool,
+    pub was_away: bool,
 }
 
 pub struct Worker {
@@ -69,6 +105,8 @@ pub struct Worker {
     /// Changes at each start. No call of an earlier run reaches it.
     pub run: u64,
     pub earlier_disk: Disk,
+    /// That of another process with its name, which is refused while this one has joined.
+    pub namesakes_disk: Disk,
     /// It has been emptied or rolled back, and has not caught up.
     pub is_damaged: bool,
     pub is_lost_for_good: bool,
@@ -89,9 +127,11 @@ pub struct World {
     pub rules: Rules,
     pub database: Rc<Catalog>,
     pub run: u64,
-    pub identity: u64,
+    pub identity: Identity,
+    pub old_primary: Option<OldPrimary>,
     /// What standbys, snapshots and backups have.
     pub earlier: Vec<Rc<Catalog>>,
+    pub files: Files,
     pub workers: Vec<Worker>,
     pub coordinators: Vec<Coordinator>,
     pub network: Vec<Message>,
@@ -100,7 +140,9 @@ pub struct World {
     pub confirmed: BTreeSet<u64>,
     /// Any number of disks may be emptied. Changes may then be lost, but no answer may be wrong.
     pub is_reckless: bool,
-    pub has_stored_tables: bool,
+    /// There may be two primaries, or a restore under a coordinator that has not seen the last commit.
+    /// The other histories must do without renewals of the proof.
+    pub needs_renewals: bool,
     pub events: Vec<String>,
     pub counts: Counts,
 }
@@ -110,16 +152,34 @@ impl Catalog {
         Some(ReplicaMark { commit: self.epochs.last_commit()?, lineage: 0, versions: [0; 3] })
     }
 
-    pub fn descends_from(&self, commit: Option<CommitId>) -> bool {
-        commit.is_none_or(|it| self.epochs.know(it))
+    pub fn history(&self) -> History {
+        let forced_at = self.forced_at.max(self.doubtfully_proven_at);
+        History { epochs: self.epochs.clone(), set: self.set.clone(), forced_at }
+    }
+
+    pub fn give_up(&mut self, seen: impl IntoIterator<Item = CommitId>) {
+        for commit in seen {
+            if !self.epochs.account_for(commit) {
+                let new = Epoch { closed: true, doubted: true, ..Epoch::default() };
+                self.epochs.0.entry(commit.epoch).or_insert(new).given_up = commit.revision;
+                self.revision = self.revision.max(commit.revision + 1);
+            }
+        }
     }
 }
 
 impl Disk {
     pub fn status(&self) -> ReplicaStatus {
         let head = self.replica.as_ref().and_then(|it| it.mark());
-        let &Self { told: last_commit, was_put_back, was_renamed, .. } = self;
-        ReplicaStatus { last_commit, was_put_back, was_renamed, head, ..ReplicaStatus::default() }
+        let &Self { told: last_commit, was_put_back, was_renamed, was_away, .. } = self;
+        ReplicaStatus {
+            last_commit,
+            was_put_back,
+            was_renamed,
+            was_away,
+            head,
+            ..ReplicaStatus::default()
+        }
     }
 
     pub fn remember(&mut self, commit: CommitId) {
@@ -154,6 +214,7 @@ impl World {
             is_retiring: false,
             run: 0,
             earlier_disk: Disk::default(),
+            namesakes_disk: Disk::default(),
             is_damaged: false,
             is_lost_for_good: false,
         };
@@ -162,12 +223,14 @@ impl World {
         let coordinators =
             (0..rng.random_range(1..=3)).map(|_| Coordinator::new(rng.random())).collect();
         Self {
-            has_stored_tables: is_reckless || rng.random(),
+            needs_renewals: rng.random(),
             rng,
             rules,
             database: Rc::default(),
             run: 0,
-            identity: 0,
+            identity: Identity::default(),
+            old_primary: None,
+            files: Files::default(),
             earlier: vec![Rc::default()],
             workers,
             coordinators,
@@ -202,6 +265,7 @@ impl World {
                 true => self.strike()?,
                 false => self.work()?,
             }
+            self.check_files()?;
         }
         self.recover_in_the_end()
     }
@@ -209,20 +273,51 @@ impl World {
     /// One step of one node. Each is a point at which others may come between.
     fn work(&mut self) -> Outcome {
         let (at, worker) = (self.any_coordinator(), self.any_worker());
-        match self.rng.random_range(0..100) {
+        let step = self.rng.random_range(0..112);
+        match step {
             0..20 => self.deliver_any(),
             20..24 => self.earlier.push(self.database.clone()),
             24..26 => self.workers[worker].earlier_disk = self.workers[worker].disk.clone(),
             _ if self.coordinators[at].is_paused => {}
+            _ => return self.on_own_database(at, |world| world.coordinate(at, worker, step)),
+        }
+        Ok(())
+    }
+
+    /// Shows `act` the old primary as the database, if the coordinator uses that.
+    pub fn on_own_database(
+        &mut self,
+        at: usize,
+        act: impl FnOnce(&mut Self) -> Outcome,
+    ) -> Outcome {
+        let swap = |world: &mut Self| {
+            if let Some(old) = world.old_primary.as_mut().filter(|it| it.coordinator == at) {
+                std::mem::swap(&mut old.database, &mut world.database);
+                std::mem::swap(&mut old.run, &mut world.run);
+                std::mem::swap(&mut old.identity, &mut world.identity);
+            }
+        };
+        swap(self);
+        let outcome = act(self);
+        swap(self);
+        outcome
+    }
+
+    fn coordinate(&mut self, at: usize, worker: usize, step: u32) -> Outcome {
+        match step {
             26..38 => self.hear(at, worker),
             38..48 => self.change(at),
             48..60 => self.replicate(at),
-            60..70 => self.confirm(at),
+            60..70 => return self.confirm(at),
             70..80 => return self.answer(at),
             80..84 => self.tell(at, worker),
             84..90 => self.review(at),
             90..96 => self.ask_replicas(at),
-            _ => return self.weigh(at),
+            96..100 => return self.weigh(at),
+            100..103 => self.begin_write(at),
+            103..106 => self.report(at),
+            106 => self.close_other_epochs(at),
+            _ => self.tidy(at),
         }
         Ok(())
     }
@@ -247,7 +342,7 @@ impl World {
             self.weigh(at)?;
             self.replicate(at);
             self.deliver_all();
-            self.confirm(at);
+            self.confirm(at)?;
             self.review(at);
         }
         Ok(())
@@ -256,7 +351,7 @@ impl World {
     /// All nodes come back, with a backup of any age for a catalog.
     fn recover_in_the_end(&mut self) -> Outcome {
         self.network.clear();
-        self.workers.iter_mut().for_each(|it| it.is_up = !it.is_lost_for_good);
+        (0..self.workers.len()).for_each(|it| self.start(it));
         let replicas = Vec::from_iter(self.workers.iter().filter_map(|it| it.disk.replica.clone()));
         let has_all =
             |it: &&Rc<Catalog>| self.confirmed.iter().all(|id| it.changes.contains_key(id));
@@ -267,10 +362,12 @@ impl World {
         }
         self.restore_a_backup();
         (0..self.coordinators.len()).for_each(|at| self.restart_coordinator(at, true));
-        // A commit that was never confirmed may be left on a disk or in a backup, beside a history
-        // that went on without it. Then only an administrator can choose.
+        // Only an administrator can choose between two histories, or go on without a replica.
+        let is_up = |worker| self.workers[self.number_of(worker)].is_up;
         let is_one_history = best.is_some_and(|best| {
-            best.descends_from(self.database.epochs.last_commit())
+            self.database.epochs.last_commit().is_none_or(|it| best.epochs.have(it))
+                && best.forced_at == self.database.forced_at
+                && self.sets.iter().flat_map(ReplicaSet::workers).all(is_up)
                 && self
                     .workers
                     .iter()
@@ -279,11 +376,15 @@ impl World {
         self.recover(0)?;
         match self.coordinators[0].is_proven {
             true => self.note("ended with a proof", ()),
-            false if self.is_reckless => {
+            // The set may also have shrunk to disks that were damaged before.
+            false if self.is_reckless || !self.may_damage(&[]) => {
                 self.note("ended with a refusal, after too much damage", ())
             }
-            false if is_one_history => return Err(Violation::Stuck),
-            false => self.note("ended with a refusal, between two histories", ()),
+            false if is_one_history => {
+                self.note("stuck", Vec::from_iter(self.workers.iter().map(|it| it.disk.status())));
+                return Err(Violation::Stuck);
+            }
+            false => self.note("ended with a refusal, that needs an administrator", ()),
         }
         self.answer(0)
     }

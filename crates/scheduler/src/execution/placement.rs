@@ -65,6 +65,12 @@ impl QueryExecution {
         !self.ledger.wanting().is_empty() && !held && allowed
     }
 
+    /// How many tasks it may send a worker whose slots are full. Stranded readers may have all the usual
+    /// places, so there is one more for what they wait for.
+    pub fn most_beside_slots(&self) -> usize {
+        1 + usize::from(self.suspicions.strand_attempts())
+    }
+
     /// What holds an admitted query up.
     pub fn wait(&self, now: Duration) -> Option<Wait> {
         if self.is_ahead_of_client() {
@@ -73,19 +79,25 @@ impl QueryExecution {
         if self.files.are_missing() {
             return Some(Wait::Holder);
         }
-        if !self.ledger.attempts().is_empty() {
+        if !self.is_at_rest() {
             return None;
         }
         if self.journal.is_awaited() {
             return Some(Wait::Catalog);
         }
         let Some(stage) = self.ledger.wanting().first() else {
-            return matches!(self.state, QueryState::Finishing(..)).then_some(Wait::Client);
+            let is_finishing = matches!(self.state, QueryState::Finishing(..));
+            return (is_finishing || self.releases.unfetched() > 0).then_some(Wait::Client);
         };
         Some(match self.ledger.stage(*stage) {
             entry if entry.not_before > now => Wait::Retry,
             _ => Wait::Slots,
         })
+    }
+
+    /// Whether no attempt is running or being fetched.
+    pub(super) fn is_at_rest(&self) -> bool {
+        self.ledger.attempts().len() == self.releases.unfetched()
     }
 
     fn is_ahead_of_client(&self) -> bool {
@@ -141,7 +153,10 @@ impl QueryExecution {
             false => None,
         };
         // A task that waits beside the slots hides the round trip, but would prolong a stage's end.
-        let extra = usize::from(entry.waiting.len() > cx.workers.slots() as usize);
+        let mut extra = usize::from(entry.waiting.len() > cx.workers.slots() as usize);
+        if self.suspicions.strand_attempts() && entry.slices[first].places.is_some() {
+            extra = self.most_beside_slots();
+        }
         let rank = |query| cx.shares.rank(query, cx.workers.slots());
         let own = rank(self.term.query);
         let ahead = if entry.stage.slices[first].slice.is_far() { FAR_TASKS_A_SLOT } else { 0 };

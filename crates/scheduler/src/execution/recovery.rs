@@ -1,8 +1,8 @@
 //! What a query does when attempts fail, or workers vanish.
 //!
-//! A second attempt is harmless, so nothing waits for a verdict on a worker. Its attempts are made
-//! again elsewhere at once, and its outputs are recomputed when a waiting slice needs them, from their
-//! lineage: the fragment and the slice that they were committed under.
+//! A failed attempt is made again elsewhere. A lost output is recomputed when a waiting slice needs it,
+//! from its lineage: the fragment and the slice that it was committed under. A worker that may yet come
+//! back is the subject of [`super::suspicion`].
 //!
 //! A broken link is not seen here, since a read goes round it. An output is called unreadable only
 //! when no node that was asked could get it from its holder.
@@ -23,7 +23,9 @@ use super::QueryExecution;
 use crate::context::Context;
 use crate::event::{Action, Location};
 use crate::journal::Entry;
-use crate::ledger::{Attempt, Loss, Moved, NOBODY, OutputEntry, SliceState, StageEntry, blocks_of};
+use crate::ledger::{
+    Attempt, Loss, Moved, NOBODY, OutputEntry, SliceState, StageEntry, blocks_of, copier_of,
+};
 use crate::workers::Liveness;
 
 /// A slice that has failed this often fails its query. The pauses between its tries add up to 15 s.
@@ -54,6 +56,10 @@ impl QueryExecution {
         };
         let excluded_before = self.exclusions.count();
         let error = match failure {
+            Failure::Query(error) if error.state == SqlState::OUT_OF_MEMORY => {
+                return self.outgrow_memory(cx, &attempt, error);
+            }
+            Failure::Outgrown(error) => return self.outgrow_disk(cx, &attempt, error),
             Failure::Query(error) => return self.fail(error),
             Failure::Fatal(_) => return self.poison.suspect(&attempt),
             Failure::Refused { join, needed, available } => {
@@ -68,10 +74,18 @@ impl QueryExecution {
             Failure::Unreadable { exchange, attempt: writer, .. } => {
                 // The coordinator's own failure to fetch a result names no committed output.
                 let own = (writer == id).then_some(attempt.worker);
-                if let Some(holder) = own.or_else(|| self.ledger.holder_of(exchange, writer)) {
-                    self.exclusions.exclude(cx, holder);
-                    self.trace.expenses.blame(holder, DiscardReason::Unreadable);
-                    self.lose_outputs(cx, holder);
+                match own.or_else(|| self.ledger.holder_of(exchange, writer)) {
+                    // Its silence explains the failure, which says nothing of what it holds.
+                    Some(holder) if cx.is(holder, Liveness::Silent) => {
+                        self.end_grace(cx, holder);
+                        self.tend_suspicions(cx);
+                    }
+                    Some(holder) => {
+                        self.exclusions.exclude_holder(cx, holder);
+                        self.trace.expenses.blame(holder, DiscardReason::Unreadable);
+                        self.lose_outputs(cx, holder, Loss::Gone);
+                    }
+                    None => {}
                 }
                 unreadable()
             }
@@ -111,7 +125,13 @@ impl QueryExecution {
         }
     }
 
-    fn count_failure(&mut self, cx: &Context<'_>, attempt: &Attempt, error: Error, most: u32) {
+    pub(super) fn count_failure(
+        &mut self,
+        cx: &Context<'_>,
+        attempt: &Attempt,
+        error: Error,
+        most: u32,
+    ) {
         let Some(failures) = self.ledger.count_failure(attempt) else { return };
         if failures >= most {
             let detail = error.detail.clone().unwrap_or_else(|| {
@@ -136,14 +156,6 @@ impl QueryExecution {
         self.search_for_files(cx);
     }
 
-    /// `reader` is waiting far longer for the holder at `address` than for others.
-    pub fn complain(&mut self, cx: &mut Context<'_>, reader: WorkerId, address: &str) {
-        let Some(holder) = cx.workers.at(address) else { return };
-        if self.exclusions.complain(cx, reader, holder) {
-            self.do_without(cx, holder);
-        }
-    }
-
     /// Gives up an attempt, so that its slice is tried again.
     pub fn abandon(
         &mut self,
@@ -158,22 +170,32 @@ impl QueryExecution {
         Some(attempt)
     }
 
-    fn abandon_where(
+    /// Suspended attempts are given up too.
+    pub(super) fn abandon_where(
         &mut self,
         cx: &mut Context<'_>,
         reason: DiscardReason,
-        doomed: impl Fn(&Self, &Attempt) -> bool,
+        doomed: impl Fn(&Attempt) -> bool,
     ) {
-        let attempts = self.ledger.attempts().iter().filter(|(_, attempt)| doomed(self, attempt));
+        for id in self.ledger.reinstate(cx.now..cx.now, &doomed) {
+            self.suspicions.forget(id);
+        }
+        let attempts = self.ledger.attempts().iter().filter(|(_, attempt)| doomed(attempt));
         for id in attempts.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.abandon(cx, id, reason);
         }
     }
 
-    /// Abandons the running attempts that still need a `moved` output, since each would only hold a
-    /// slot until its read timed out. Any other reader goes on, and fails by itself if it needs one.
+    /// Each reader of an output that is gone would only hold a slot until its read failed.
     fn stop_readers(&mut self, cx: &mut Context<'_>, moved: &Moved) {
-        let doomed = self.ledger.attempts().iter().filter(|&(id, attempt)| {
+        for (id, _) in self.readers_of(moved) {
+            self.abandon(cx, id, DiscardReason::InputLost);
+        }
+    }
+
+    /// The running attempts that may still need a `moved` output. Any other fails by itself if it does.
+    pub(super) fn readers_of(&self, moved: &Moved) -> Vec<(AttemptId, Attempt)> {
+        let readers = self.ledger.attempts().iter().filter(|&(id, attempt)| {
             let entry = self.ledger.stage(attempt.stage);
             let has_built =
                 entry.committed_on.contains(&attempt.worker) && entry.refused.is_empty();
@@ -184,49 +206,18 @@ impl QueryExecution {
                 let positions = moved.get(&blocks.exchange).filter(|_| !(is_shared && has_built));
                 positions.is_some_and(|it| is_copied() || it.range(read).next().is_some())
             };
-            !self.releases.is_collecting(*id)
+            !self.releases.has_finished(attempt.slice, *id)
                 && entry.reads.iter().any(|exchange| moved.contains_key(exchange))
                 && blocks_of(&entry.stage.fragment, &entry.stage.slices[attempt.slice].slice)
                     .any(needs)
         });
-        for id in doomed.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.abandon(cx, id, DiscardReason::InputLost);
-        }
-    }
-
-    /// Gives up the attempts and outputs of a worker that has left, fallen silent, been cut off or
-    /// been found slow to serve.
-    pub fn do_without(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
-        let (what, reason) = match cx.workers.get(worker) {
-            Some(it) if it.liveness == Liveness::Silent => {
-                ("fell silent", DiscardReason::WorkerSilent)
-            }
-            Some(it) if it.cut_off => ("was cut off from its peers", DiscardReason::WorkerCutOff),
-            Some(_) => ("was slow to serve its outputs", DiscardReason::WorkerSlow),
-            None => ("left", DiscardReason::WorkerLeft),
-        };
-        self.trace.fault(cx.now, Some(worker), what);
-        self.trace.expenses.blame(worker, reason);
-        self.abandon_where(cx, reason, |_, attempt| attempt.worker == worker);
-        self.lose_outputs(cx, worker);
+        readers.map(|(&id, &attempt)| (id, attempt)).collect()
     }
 
     /// Marks the outputs of `holder` as lost, and stops their readers.
-    pub(super) fn lose_outputs(&mut self, cx: &mut Context<'_>, holder: WorkerId) {
-        let loss = if cx.is(holder, Liveness::Active) && !self.exclusions.is_excluded(holder) {
-            Loss::Avoided
-        } else if holder == NOBODY || cx.is(holder, Liveness::Silent) {
-            Loss::Silent
-        } else {
-            Loss::Gone
-        };
+    pub(super) fn lose_outputs(&mut self, cx: &mut Context<'_>, holder: WorkerId, loss: Loss) {
         let moved = self.ledger.lose_outputs(holder, loss);
         self.stop_readers(cx, &moved);
-    }
-
-    /// A worker that was silent or cut off is back.
-    pub fn welcome_back(&mut self, worker: WorkerId) {
-        self.ledger.restore_outputs(worker);
     }
 
     /// Whether all that a stage reads is there. If not, sets about recomputing it.
@@ -241,14 +232,15 @@ impl QueryExecution {
         if let copier @ StageEntry { copying: Some(_), .. } = self.ledger.stage(stage) {
             return self.ledger.next_copy(copier, only).is_some();
         }
-        let mut lost = Vec::new();
+        let (mut lost, mut is_whole) = (Vec::new(), true);
         for (id, outputs) in relied_on {
             let Some(entry) = self.ledger.exchanges().get(&id) else { continue };
             if entry.unwritten > 0 {
                 self.ledger.resume_relay(id);
                 return false;
             }
-            let missing = entry.lost.iter().map(|&position| &entry.outputs[position]);
+            is_whole &= !entry.lost.iter().any(|&it| outputs.contains(&entry.outputs[it]));
+            let missing = entry.unattended.iter().map(|&position| &entry.outputs[position]);
             lost.extend(missing.filter(|it| outputs.contains(it)).map(|it| (id, it.clone())));
         }
         // Later stages go first: once a lost output is being recomputed, it no longer counts as an
@@ -266,7 +258,7 @@ impl QueryExecution {
             }
         }
         let awaits_restart = cx.workers.is_one_restarting(cx.now);
-        lost.is_empty() && (nobody || self.ledger.ensure_replicas(stage, only, awaits_restart))
+        is_whole && (nobody || self.ledger.ensure_replicas(stage, only, awaits_restart))
     }
 
     /// Unrepeatable rows that later work depends on are gone for good. So the query starts over, or
@@ -340,6 +332,7 @@ impl QueryExecution {
         let places = entry.slices[output.slice].places.clone().unwrap_or_default();
         let reads_it =
             |reads: &BTreeSet<ExchangeId>| places.iter().any(|place| reads.contains(&place.0));
+        let is_interchangeable = entry.stage.repeatable && !entry.is_result();
         if !entry.stage.repeats(exchange) {
             let readers = || {
                 self.ledger
@@ -355,23 +348,39 @@ impl QueryExecution {
                 }
                 return;
             }
+            // A replacement may have too few rows for a `LIMIT`, which has spare ones for one loss only.
+            let is_risky = self.has_answered() && self.suspicions.have_recurred()
+                || self.suspicions.have_proved_false();
+            if is_risky && cx.is(output.holder, Liveness::Silent) {
+                return;
+            }
             for broadcast in readers().flat_map(|reader| reader.stage.fragment.broadcasts()) {
                 self.deployment
                     .send_to_all(cx, &Order::Release { query: self.term.query, broadcast });
             }
-            self.abandon_where(cx, DiscardReason::InputLost, |run, it| {
-                reads_it(&run.ledger.stage(it.stage).reads)
+            let readers: BTreeSet<_> = readers().map(|reader| reader.stage.id).collect();
+            let copiers: Vec<_> = places.iter().map(|place| copier_of(place.0)).collect();
+            self.abandon_where(cx, DiscardReason::InputLost, |it| {
+                readers.contains(&it.stage) || copiers.contains(&it.stage)
             });
         }
-        self.ledger.reopen(output.stage, output.slice);
-        self.stop_readers(cx, &places.iter().map(|&(id, at)| (id, [at].into())).collect());
         self.trace.expenses.recompute(output.stage, output.slice, output.holder);
+        self.totals.attempts_retried += 1;
+        if is_interchangeable && self.suspicions.has(output.holder) {
+            return self.ledger.reopen_and_keep(output.stage, output.slice, output.holder);
+        }
+        self.ledger.reopen(output.stage, output.slice);
+        // Otherwise all of the slice's outputs were lost together, and have no readers left.
+        if !is_interchangeable {
+            self.stop_readers(cx, &places.iter().map(|&(id, at)| (id, [at].into())).collect());
+        }
         // The old output is kept if it is a page: its holder may only be silent, and a client in the
         // middle of the page needs those very rows.
-        if self.releases.pages().all(|(page, _)| page.attempt != output.attempt) {
+        if is_interchangeable
+            || self.releases.pages().all(|(page, _)| page.attempt != output.attempt)
+        {
             self.dismiss(cx, vec![(output.attempt, output.holder)], DiscardReason::InputLost);
         }
-        self.totals.attempts_retried += 1;
     }
 }
 

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use pivotwell_protocol::Counts;
+use pivotwell_protocol::{AttemptId, Counts};
 
 use super::QueryExecution;
 use crate::context::Context;
@@ -52,8 +52,11 @@ impl QueryExecution {
         // A running attempt may already have read an output that has since been lost. A speculative
         // attempt could not read it.
         let is_whole = |id| self.ledger.exchanges().get(id).is_none_or(|it| it.lost.is_empty());
-        let raceable = |it: &&Attempt| self.ledger.stage(it.stage).reads.iter().all(is_whole);
-        let late = self.ledger.attempts().values().filter(raceable).filter_map(|attempt| {
+        let raceable = |&(&id, it): &(&AttemptId, &Attempt)| {
+            !self.releases.is_unfetched(it.slice, id)
+                && self.ledger.stage(it.stage).reads.iter().all(is_whole)
+        };
+        let late = self.ledger.attempts().iter().filter(raceable).filter_map(|(_, attempt)| {
             Some((self.ledger.stage(attempt.stage).lateness(attempt, cx)?, *attempt))
         });
         let mut late: Vec<_> = late.collect();

@@ -27,7 +27,7 @@ use crate::claims::{Claims, Expectation};
 use crate::context::Context;
 use crate::event::Action;
 use crate::journal::{Author, Entry};
-use crate::ledger::{NOBODY, SliceState};
+use crate::ledger::{Loss, NOBODY, SliceState};
 use crate::release::{Page, PageState};
 
 use crate::workers::Liveness;
@@ -205,7 +205,7 @@ impl QueryExecution {
             needless.into_iter().map(|attempt| (attempt, worker)).collect(),
             DiscardReason::Takeover,
         );
-        self.welcome_back(worker);
+        self.ledger.restore_outputs(worker);
         self.tend_takeover(cx);
     }
 
@@ -223,7 +223,7 @@ impl QueryExecution {
             }
             takeover.settled = true;
             // Once for the outputs, and once for the copies that have taken their places.
-            (0..2).for_each(|_| self.lose_outputs(cx, NOBODY));
+            (0..2).for_each(|_| self.lose_outputs(cx, NOBODY, Loss::Silent));
         }
         let Some(client) = client else { return };
         let missing = self.releases.pages().filter_map(|(page, before)| {

@@ -6,6 +6,8 @@
 //! 4. An output is that of its slice's committed attempt, or a replica of it. While the slice is being
 //!    recomputed, the output is marked as lost.
 //! 5. A relay's count of unwritten outputs is right, since its readers start when that is zero.
+//! 6. A lost output whose slice is still committed is listed as unattended, or nothing would bring it back.
+//! 7. Only a slice that waits or runs has work in reserve, so none of that can stand beside a commit.
 //!
 //! A check visits every slice and output. So a query makes one only after as many changes as it has
 //! slices, which adds a constant cost to each change, and once more before it reports success.
@@ -38,6 +40,14 @@ impl Ledger {
         for (&id, entry) in &self.exchanges {
             self.check_exchange(id, entry).map_err(|what| broken(format!("{id:?}"), what))?;
         }
+        let is_open = |(stage, slice)| {
+            matches!(
+                self.slice(stage, slice).state,
+                SliceState::Waiting | SliceState::Running { .. }
+            )
+        };
+        require(self.reserves.open_slices().all(is_open), "has ended, and has work in reserve")
+            .map_err(|what| broken("a slice".into(), what))?;
         require(running == self.attempts.len(), "belongs to no running slice")
             .map_err(|what| broken("an attempt".into(), what))
     }
@@ -75,6 +85,11 @@ impl Ledger {
             require(place == Some(&(id, position)), "has an output away from its slice's place")?;
             match writer.state {
                 _ if entry.copies > 0 && output.address.is_empty() => unwritten += 1,
+                SliceState::Committed { .. }
+                    if entry.lost.contains(&position) != entry.unattended.contains(&position) =>
+                {
+                    return Err("lists the wrong outputs as unattended");
+                }
                 SliceState::Committed { attempt } => require(
                     output.attempt == attempt || entry.unrepeatable,
                     "has an output of an attempt that is not the committed one",
@@ -126,7 +141,7 @@ mod tests {
     #[test]
     fn each_broken_invariant_is_an_internal_error_that_names_it() {
         type Damage = fn(&mut Ledger);
-        let damages: [(Damage, &str); 8] = [
+        let damages: [(Damage, &str); 10] = [
             (|it| _ = it.stages.get_mut(&StageId(0)).unwrap().waiting.insert(0), "as waiting"),
             (|it| _ = it.wanting.insert(StageId(1)), "as wanting"),
             (|it| it.attempts.clear(), "cannot commit"),
@@ -138,6 +153,16 @@ mod tests {
             (|it| written(it).outputs[0].attempt = AttemptId(9), "not the committed one"),
             (|it| _ = it.set(StageId(0), 0, SliceState::Waiting), "being recomputed"),
             (|it| written(it).unwritten = 1, "unwritten"),
+            (|it| _ = written(it).lost.insert(0), "unattended"),
+            (
+                |it| {
+                    it.suspend(AttemptId(1));
+                    let reserves = std::mem::take(&mut it.reserves);
+                    it.retire(StageId(1));
+                    it.reserves = reserves;
+                },
+                "in reserve",
+            ),
         ];
         assert_eq!(sound().check(), Ok(()));
         for (damage, named) in damages {

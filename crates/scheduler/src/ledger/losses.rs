@@ -33,12 +33,13 @@ impl Ledger {
                 let replaced = self.fall_back((id, position), holder, loss != Loss::Gone);
                 let exchange = self.exchanges.entry(id).or_default();
                 let output = &exchange.outputs[position];
-                if replaced
-                    || output.holder == holder
-                        && output.rows.0 > 0
-                        && (loss != Loss::Avoided || self.stages[&output.stage].stage.repeats(id))
-                        && exchange.lost.insert(position)
-                {
+                let is_lost = output.holder == holder
+                    && !replaced
+                    && output.rows.0 > 0
+                    && (loss != Loss::Avoided || self.stages[&output.stage].stage.repeats(id))
+                    && exchange.lost.insert(position);
+                exchange.unattended.extend(is_lost.then_some(position));
+                if replaced || is_lost {
                     moved.entry(id).or_default().insert(position);
                 }
             }
@@ -53,7 +54,10 @@ impl Ledger {
             output.holder == holder && matches!(state, SliceState::Committed { .. })
         };
         for exchange in self.exchanges.values_mut() {
-            exchange.lost.retain(|&position| !stands(&exchange.outputs[position]));
+            for position in exchange.unattended.extract_if(.., |&it| stands(&exchange.outputs[it]))
+            {
+                exchange.lost.remove(&position);
+            }
         }
     }
 
@@ -61,7 +65,9 @@ impl Ledger {
     /// then.
     pub fn reopen(&mut self, stage: StageId, slice: usize) {
         for (exchange, position) in self.slice(stage, slice).places.clone().unwrap_or_default() {
-            self.exchanges.entry(exchange).or_default().lost.insert(position);
+            let entry = self.exchanges.entry(exchange).or_default();
+            entry.lost.insert(position);
+            entry.unattended.remove(&position);
             self.forget_replica(exchange, position);
         }
         self.set(stage, slice, SliceState::Waiting);
@@ -73,5 +79,36 @@ impl Ledger {
         let entry = self.exchanges.get(&exchange)?;
         let position = entry.outputs.iter().position(|it| it.attempt == writer && it.rows.0 > 0)?;
         (!entry.lost.contains(&position)).then_some(entry.outputs[position].holder)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use pivotwell_protocol::{Finished, Output, Rows, Size};
+
+    use super::*;
+    use crate::ledger::Attempt;
+    use crate::ledger::tests::stage;
+
+    /// Each placement of a reader walks the unattended outputs, and no others.
+    #[test]
+    fn n42_a_lost_output_is_attended_to_once() {
+        let (mut ledger, exchange) = (Ledger::default(), ExchangeId(1));
+        ledger.add_stage(stage(0, None));
+        let (stage, worker) = (StageId(0), WorkerId(0));
+        let id = ledger.begin(Attempt { stage, slice: 0, worker, started_at: Duration::ZERO });
+        let size = Size { rows: Rows(1), ..Size::default() };
+        let outputs = vec![Output { exchange, size, ..Output::default() }];
+        ledger.commit(id, "a", &Finished { outputs, ..Finished::default() }, Duration::ZERO);
+        let counts = |it: &Ledger| {
+            (it.exchanges[&exchange].lost.len(), it.exchanges[&exchange].unattended.len())
+        };
+        ledger.lose_outputs(worker, Loss::Gone);
+        assert_eq!(counts(&ledger), (1, 1));
+        ledger.reopen(stage, 0);
+        ledger.lose_outputs(worker, Loss::Gone);
+        assert_eq!(counts(&ledger), (1, 0));
     }
 }

@@ -252,7 +252,7 @@ impl Ledger {
     /// replaced output goes on standby in turn, unless its holder answers and so has failed a read.
     pub fn take_up_standbys(&mut self, exchange: ExchangeId, back: impl Fn(WorkerId) -> bool) {
         let Some(entry) = self.exchanges.get_mut(&exchange) else { return };
-        entry.lost.retain(|&position| {
+        entry.unattended.retain(|&position| {
             let output = &mut entry.outputs[position];
             let Some(usable) = output.standby.iter().position(|copy| back(copy.holder)) else {
                 return true;
@@ -265,6 +265,7 @@ impl Ledger {
             copy.change_places(output);
             output.standby.extend(Some(copy).filter(|replaced| !back(replaced.holder)));
             entry.published = Default::default();
+            entry.lost.remove(&position);
             false
         });
     }
@@ -333,7 +334,8 @@ mod tests {
         ledger.set_replica(exchange, 0, AttemptId(9), second, "second");
 
         assert!(ledger.fall_back((exchange, 0), first, true));
-        ledger.exchanges.entry(exchange).or_default().lost.insert(0);
+        let entry = ledger.exchanges.entry(exchange).or_default();
+        (entry.lost, entry.unattended) = ([0].into(), [0].into());
         ledger.take_up_standbys(exchange, |_| false);
         assert!(!ledger.exchanges[&exchange].lost.is_empty());
 

@@ -1,6 +1,7 @@
 //! `DoAction`: the calls that have one small reply.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow_flight::sql::{
     ActionBeginTransactionResult, ActionCancelQueryRequest, ActionCancelQueryResult,
@@ -14,18 +15,19 @@ use bytes::Bytes;
 use pivotwell_protocol::{Error, Result};
 use prost::Message;
 
-use super::client::Restrictions;
+use super::call::Call;
 use super::contract::{INTERRUPT, PROGRESS, Position, REMIND, ResultId, malformed};
 use super::flight_session::FlightSession;
 use super::options;
 use super::prepared::Prepared;
 use super::service::Service;
+use super::transactions::{self, Scope};
 use pivotwell_coordinator::session::{Session, remind};
 
 pub const ACTIONS: [(&str, &str); 12] = [
     ("CreatePreparedStatement", "Prepares a statement. Its parameters are $1, $2, or ?."),
     ("ClosePreparedStatement", "Has nothing to free."),
-    ("BeginTransaction", "Runs BEGIN."),
+    ("BeginTransaction", "Begins a transaction. A connection has one at a time."),
     ("EndTransaction", "Runs COMMIT or ROLLBACK."),
     ("CancelFlightInfo", "Cancels a query."),
     ("CancelQuery", "Cancels a query, for older clients."),
@@ -43,43 +45,31 @@ impl Service {
         Ok(Some(match &*r#type {
             "CreatePreparedStatement" => {
                 let request: ActionCreatePreparedStatementRequest = unpack(body)?;
-                flight_session.check_transaction(request.transaction_id.as_deref())?;
-                let transaction =
-                    request.transaction_id.filter(|_| !self.client.pass_has_transaction);
+                let scope = Scope::of(request.transaction_id.as_deref());
+                let outlives_it = self.client.is_adbc() && self.client.pass_has_transaction;
+                let transaction = request.transaction_id.filter(|_| !outlives_it);
                 let prepared = Prepared { transaction, ..Prepared::new(&request.query) };
-                let created = prepared.created(flight_session, self.client).await;
-                pack(&flight_session.failing(created).await?)
+                let created = prepared.created(flight_session, self.client, scope).await;
+                pack(&flight_session.failing_in(scope, created).await?)
             }
             "ClosePreparedStatement" => return Ok(None),
             "BeginTransaction" => {
-                if flight_session.with_session(|session| session.is_barred()).await {
-                    // It ends the block even if it tells of a loss.
-                    let _ = run(flight_session, "ROLLBACK").await;
-                }
-                run(flight_session, "BEGIN").await?;
-                flight_session.with_session(Session::leave_block_to_driver).await;
-                pack(&ActionBeginTransactionResult {
-                    transaction_id: flight_session.transaction_id().into(),
-                })
+                let transaction_id =
+                    transactions::begin(flight_session, self.client.is_adbc()).await?;
+                pack(&ActionBeginTransactionResult { transaction_id })
             }
             "EndTransaction" => {
                 let request: ActionEndTransactionRequest = unpack(body)?;
-                let commit = request.action() == EndTransaction::Commit;
-                let ended = async {
-                    flight_session.check_transaction(commit.then_some(&request.transaction_id))?;
-                    flight_session.with_session(Session::unchain).await;
-                    let sql = if commit { "COMMIT" } else { "ROLLBACK" };
-                    let restrictions = self.client.restrictions(true);
-                    flight_session
-                        .update(sql.into(), vec![Vec::new()], restrictions)
-                        .await
-                        .map(drop)
+                let commit = match request.action() {
+                    EndTransaction::Unspecified => {
+                        return Err(malformed("it asks for neither a commit nor a rollback"));
+                    }
+                    action => action == EndTransaction::Commit,
                 };
-                let ended = ended.await;
-                if ended.is_err() {
-                    flight_session.with_session(Session::bar_driver).await;
-                }
-                return ended.map(|()| None);
+                self.notes.ends_transaction.store(true, Relaxed);
+                let (call, id) = (self.call(Scope::Open, true), &request.transaction_id);
+                transactions::end(flight_session, call, id, commit, self.client.is_adbc()).await?;
+                return Ok(None);
             }
             "CancelFlightInfo" => {
                 let request = CancelFlightInfoRequest::decode(body).map_err(malformed)?;
@@ -124,7 +114,7 @@ impl Service {
         self.server.results.find(identity, result).inspect(|delivery| delivery.remind());
         match result {
             ResultId::Query(query) => remind(&self.server.engine, query, identity).await,
-            ResultId::Local(_) => Ok(()),
+            ResultId::Local(_) | ResultId::Committed(_) => Ok(()),
         }
     }
 
@@ -141,7 +131,7 @@ impl Service {
 }
 
 async fn run(flight_session: &Arc<FlightSession>, sql: &str) -> Result<()> {
-    flight_session.update(sql.into(), vec![Vec::new()], Restrictions::default()).await.map(drop)
+    flight_session.update(sql.into(), vec![Vec::new()], Call::default()).await.map(drop)
 }
 
 fn unpack<M: ProstMessageExt>(body: Bytes) -> Result<M> {

@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, TimeUnit};
 use hyper::header::{HeaderMap, USER_AGENT};
-use pivotwell_coordinator::session::{JDBC_WRITES, Session, Statement};
+use pivotwell_coordinator::session::{JDBC_WRITES, Statement};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::contract::USER_HEADER;
+use super::flight_session::Turn;
 use super::pass::Carried;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -21,6 +22,8 @@ enum Library {
     Jdbc,
     /// An earlier JDBC driver, ADBC for Java or `FlightSqlClient`: their headers are the same.
     Java,
+    /// The one driver behind ADBC for Python, Go, C and R.
+    Adbc,
     Other,
 }
 
@@ -40,6 +43,8 @@ pub struct Restrictions {
     pub is_stateless: bool,
     /// Write, unless the session has opted in.
     may_be_jdbc: bool,
+    /// Write at all.
+    ignores_rollbacks: bool,
 }
 
 impl Client {
@@ -48,6 +53,7 @@ impl Client {
         let library = match agent {
             _ if agent.contains("JDBC Flight SQL Driver") => Library::Jdbc,
             _ if agent.contains("grpc-java") => Library::Java,
+            _ if agent.contains("ADBC Flight SQL Driver") => Library::Adbc,
             _ if agent.contains("tonic") && headers.contains_key(USER_HEADER) => Library::Shell,
             _ => Library::Other,
         };
@@ -60,11 +66,24 @@ impl Client {
         self.library == Library::Shell
     }
 
+    /// Drivers take no query to another coordinator when one refuses it.
+    pub fn tries_others(self) -> bool {
+        self.library == Library::Shell
+    }
+
+    /// ADBC has one transaction at a time. It expects a prepared statement to run in that, wherever it
+    /// was prepared.
+    pub fn is_adbc(self) -> bool {
+        self.library == Library::Adbc
+    }
+
     /// `is_unlike_jdbc` says that the call has a form that Arrow's JDBC driver never sends.
-    pub fn restrictions(self, is_unlike_jdbc: bool) -> Restrictions {
+    pub fn restrictions(self, is_unlike_jdbc: bool, is_uninformed: bool) -> Restrictions {
         let may_be_jdbc =
             self.library == Library::Jdbc || self.library == Library::Java && !is_unlike_jdbc;
-        Restrictions { is_stateless: !self.has_pass, may_be_jdbc }
+        // ADBC asks once whether there are transactions, and takes any failure for a no.
+        let ignores_rollbacks = self.is_adbc() && is_uninformed;
+        Restrictions { is_stateless: !self.has_pass, may_be_jdbc, ignores_rollbacks }
     }
 
     /// The type in which the client is asked to bind a parameter of type `own`.
@@ -87,11 +106,18 @@ impl Client {
 
 impl Restrictions {
     /// Comes before the first statement of a text runs.
-    pub fn check_writes(self, session: &Session, text: &[Statement]) -> Result<()> {
+    pub fn check_writes(self, session: &Turn, text: &[Statement]) -> Result<()> {
+        if self.ignores_rollbacks && text.iter().any(Statement::is_transactional_write) {
+            let message = "this ADBC connection was opened while the server was unavailable, and may not write";
+            return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, message)
+                .with_detail("Its driver has not learned of transactions, and would ignore commit() and rollback().")
+                .with_hint("Connect again."));
+        }
         // The JDBC driver never calls `BeginTransaction`, so a client that has is another.
         if !self.may_be_jdbc
             || session.allows_jdbc_writes()
-            || session.is_in_drivers_block()
+            || session.drivers_block().is_some()
+            || session.is_beside_block()
             || !text.iter().any(Statement::is_transactional_write)
         {
             return Ok(());

@@ -45,6 +45,8 @@ pub const USER_HEADER: &str = "user";
 pub const BETWEEN_TOKEN_AND_SESSION: char = '~';
 /// Has that last part, for a client that must log in again.
 pub const SESSION_HEADER: &str = "pivotwell-session";
+/// Comes with a pass while the session has a transaction open, which would end with its connection.
+pub const TRANSACTION_HEADER: &str = "pivotwell-transaction";
 
 const ERROR_TRAILER: &str = "pivotwell-error-bin";
 /// Clients refuse trailers of more than 8 KiB, and a status may triple each byte.
@@ -69,6 +71,15 @@ pub enum ResultId {
     Query(QueryId),
     /// One coordinator made it by itself.
     Local(u64),
+    /// Likewise, for a call that has committed its changes since.
+    Committed(u64),
+}
+
+impl ResultId {
+    /// What its reader is told of an `error`.
+    pub(super) fn failure(self, error: Error) -> Error {
+        if matches!(self, Self::Committed(_)) { error.after_effect() } else { error }
+    }
 }
 
 /// An answer, after its first `rows` rows. As a statement handle it reads `query/4711/0`, or with a
@@ -103,6 +114,7 @@ impl fmt::Display for Position {
         match self.result {
             ResultId::Query(query) => write!(f, "query/{}/{}", query.0, self.rows),
             ResultId::Local(number) => write!(f, "local/{number}/{}", self.rows),
+            ResultId::Committed(number) => write!(f, "committed/{number}/{}", self.rows),
         }?;
         self.checkpoint.map_or(Ok(()), |it| write!(f, "/{}", it.0))
     }
@@ -116,6 +128,7 @@ impl FromStr for Position {
         let (result, rows) = match text.splitn(3, '/').collect::<Vec<_>>()[..] {
             ["query", id, rows] => (ResultId::Query(QueryId(number(id)?)), rows),
             ["local", id, rows] => (ResultId::Local(number(id)?), rows),
+            ["committed", id, rows] => (ResultId::Committed(number(id)?), rows),
             _ => return Err(malformed("the ticket names no answer")),
         };
         let (rows, checkpoint) = counted(rows)?;

@@ -6,21 +6,24 @@
 use std::collections::{BTreeMap, HashSet};
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{Bookmark, Error, Identity, QueryId, Result, SqlState};
+use pivotwell_protocol::{Bookmark, Error, Identity, QueryId, Result};
 use pivotwell_sql::tables::Tables;
 use tokio::sync::OwnedMutexGuard;
 
 use super::Server;
-use super::client::Restrictions;
-use super::contract::{Progress, ResultId, malformed};
+use super::call::{Call, Ran};
+use super::client::Client;
+use super::contract::{Progress, ResultId};
 use super::pass::{Carried, Record};
-use super::results::Delivery;
+use super::results::{Delivery, Start};
+use super::transactions::{Ids, Scope, ended};
 use pivotwell_coordinator::listener::Seat;
 use pivotwell_coordinator::session::{
-    Account, Activity, ArrowNumeric, Done, Interrupt, LatestQuery, Outcome, Parameter, Session,
-    Statement, lost_transaction, needs_session_token,
+    Account, Activity, ArrowNumeric, Aside, Interrupt, LatestQuery, Parameter, Session,
+    lost_transaction,
 };
 
 pub struct FlightSession {
@@ -32,11 +35,12 @@ pub struct FlightSession {
     session: Arc<tokio::sync::Mutex<Session>>,
     /// What other calls ask of the session while a statement holds it.
     latest: Mutex<(Interrupt, LatestQuery)>,
-    /// Names its transactions to clients, and so tells them from those of a session that is gone.
-    id: u64,
+    pub transaction_ids: Mutex<Ids>,
+    /// See [`Carried::is_uninformed`].
+    pub is_uninformed: AtomicBool,
     /// As the last call left them.
     left: Mutex<(Carried, Tables, ArrowNumeric)>,
-    record: tokio::sync::Mutex<Record>,
+    pub record: Record,
     /// The value that each variable last had in a header.
     headers: Mutex<BTreeMap<String, String>>,
     /// The tokens that have been found good on this connection.
@@ -48,6 +52,14 @@ pub struct FlightSession {
 pub struct Turn {
     session: OwnedMutexGuard<Session>,
     flight_session: Arc<FlightSession>,
+    /// A driver's block of which the call is no part.
+    aside: Option<Aside>,
+}
+
+impl Turn {
+    pub fn is_beside_block(&self) -> bool {
+        self.aside.is_some()
+    }
 }
 
 impl Deref for Turn {
@@ -66,11 +78,11 @@ impl DerefMut for Turn {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        *self.flight_session.left.lock() = (
-            Carried::of(self, self.flight_session.id),
-            self.tables().clone(),
-            self.arrow_numeric(),
-        );
+        if let Some(aside) = self.aside.take() {
+            self.session.take_block_back(aside);
+        }
+        *self.flight_session.left.lock() =
+            (Carried::of(self), self.tables().clone(), self.arrow_numeric());
     }
 }
 
@@ -81,6 +93,8 @@ impl FlightSession {
         identity: Identity,
         mut at_startup: Vec<(String, String)>,
         mut carried: Carried,
+        record: Record,
+        client: Client,
     ) -> Result<Self> {
         let engine = &server.engine;
         let _seat = engine.listeners.seat(&identity)?;
@@ -91,15 +105,11 @@ impl FlightSession {
         carried.headers.extend(at_startup.iter().cloned());
         let headers = Mutex::new(carried.headers.clone());
         let mut session = Session::new(engine.clone(), identity.clone(), at_startup)?;
-        session.sends_arrow = true;
-        let id = carried.transaction.as_ref().map_or_else(rand::random, |(id, _)| *id);
-        let record = Record::new(carried.clone()).into();
+        (session.sends_arrow, session.tries_others) = (true, client.tries_others());
+        let is_uninformed = carried.is_uninformed.into();
         carried.restore(&mut session)?;
-        let left = Mutex::new((
-            Carried::of(&session, id),
-            session.tables().clone(),
-            session.arrow_numeric(),
-        ));
+        let left =
+            Mutex::new((Carried::of(&session), session.tables().clone(), session.arrow_numeric()));
         let account = session.account().clone();
         let (activity, session) = (session.activity().clone(), Arc::new(session.into()));
         engine.metrics.connections.inc();
@@ -110,7 +120,8 @@ impl FlightSession {
             server: server.clone(),
             session,
             latest: Mutex::default(),
-            id,
+            transaction_ids: Ids::new().into(),
+            is_uninformed,
             left,
             record,
             headers,
@@ -140,19 +151,23 @@ impl FlightSession {
 
     /// The pass for the reply to a call that has just been served.
     pub async fn carried(self: &Arc<Self>, may_be_missed: bool) -> Result<Carried> {
-        let mut record = self.record.lock().await;
-        let (mut now, catalog) = (self.left.lock().0.clone(), self.server.engine.catalog());
-        now.headers = self.headers.lock().clone();
-        let is_in_block = now.transaction.is_some();
-        match record.update(now, may_be_missed, catalog, &self.identity.name).await {
-            Err(error) if is_in_block => self.failing(Err(error)).await,
-            Err(error) => {
-                let message = "the statement has run, but the session's new state was not recorded";
-                Err(Error::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message)
-                    .with_detail(error.to_string()))
-            }
-            carried => carried,
+        match self.record.update(|| self.state(), may_be_missed).await {
+            Err(error) if self.state().transaction.is_some() => self.failing(Err(error)).await,
+            carried => carried.map_err(|error| {
+                error
+                    .in_doubt("the statement has run, but the session's new state was not recorded")
+            }),
         }
+    }
+
+    fn state(&self) -> Carried {
+        let headers = self.headers.lock().clone();
+        let is_uninformed = self.is_uninformed.load(Relaxed);
+        Carried { headers, is_uninformed, ..self.left.lock().0.clone() }
+    }
+
+    pub fn in_transaction(&self) -> bool {
+        self.left.lock().0.transaction.is_some()
     }
 
     /// With the changes of its open transaction.
@@ -164,22 +179,10 @@ impl FlightSession {
         self.left.lock().2
     }
 
-    pub fn transaction_id(&self) -> String {
-        format!("{:016x}", self.id)
-    }
-
-    /// Fails if a call names a transaction that another session began.
-    pub fn check_transaction(&self, named: Option<&[u8]>) -> Result<()> {
-        match named.is_none_or(|it| it.is_empty() || it == self.transaction_id().as_bytes()) {
-            true => Ok(()),
-            false => Err(lost_transaction()),
-        }
-    }
-
-    async fn turn(self: &Arc<Self>) -> Turn {
+    pub async fn turn(self: &Arc<Self>) -> Turn {
         let mut session = self.session.clone().lock_owned().await;
         session.settle_settings();
-        Turn { session, flight_session: self.clone() }
+        Turn { session, flight_session: self.clone(), aside: None }
     }
 
     pub async fn with_session<T>(self: &Arc<Self>, change: impl FnOnce(&mut Session) -> T) -> T {
@@ -188,8 +191,17 @@ impl FlightSession {
 
     /// An error that the client is told of fails its transaction.
     pub async fn failing<T>(self: &Arc<Self>, outcome: Result<T>) -> Result<T> {
-        if outcome.is_err() {
-            self.fail().await;
+        self.failing_in(Scope::Open, outcome).await
+    }
+
+    /// Like [`Self::failing`], for a call whose transaction is known.
+    pub async fn failing_in<T>(self: &Arc<Self>, scope: Scope, outcome: Result<T>) -> Result<T> {
+        if let Err(error) = &outcome {
+            let mut session = self.turn().await;
+            if scope.fits(&session) {
+                session.dismiss_loss_if(|loss| loss == error);
+                session.fail().await;
+            }
         }
         outcome
     }
@@ -202,6 +214,7 @@ impl FlightSession {
     /// order.
     pub async fn as_statement<T, Work>(
         self: &Arc<Self>,
+        scope: Scope,
         work: impl FnOnce(Turn) -> Work,
     ) -> Result<(T, Interrupt)>
     where
@@ -209,6 +222,12 @@ impl FlightSession {
         Work: Future<Output = Result<T>> + Send + 'static,
     {
         let mut session = self.turn().await;
+        match scope {
+            _ if scope.fits(&session) => {}
+            Scope::Named(id) if self.transaction_ids.lock().contains(id) => return Err(ended()),
+            Scope::Named(_) => return Err(lost_transaction()),
+            _ => session.aside = session.set_block_aside(),
+        }
         if self.server.engine.peers.has_others() {
             session.make_resumable();
         }
@@ -239,34 +258,12 @@ impl FlightSession {
         self: &Arc<Self>,
         sql: String,
         parameters: Vec<Parameter>,
-        restrictions: Restrictions,
-    ) -> Result<(Outcome, Interrupt)> {
-        let work = |mut session: Turn| async move {
-            let call = Call::begin(&mut session, restrictions);
-            let running = async {
-                let mut answer = match call.run_text(&mut session, &sql, parameters, true).await? {
-                    Outcome::Rows(answer) => session.before_commit(answer).await?,
-                    done => return Ok(done),
-                };
-                // It waits for a reader, like a cursor.
-                match session.charge_cursor(0) {
-                    Ok(cursor) => answer.count_as(cursor).await,
-                    Err(error) => {
-                        answer.fail(&error).await;
-                        return Err(error);
-                    }
-                }
-                session.keep_settings_provisional();
-                Ok(Outcome::Rows(answer))
-            };
-            let outcome = running.await;
-            let outcome = call.end(&mut session, outcome).await?;
-            if matches!(outcome, Outcome::Done(_)) {
-                session.end_statement();
-            }
-            Ok(outcome)
-        };
-        self.as_statement(work).await
+        call: Call,
+    ) -> Result<(Ran, Interrupt)> {
+        let scope = call.scope;
+        let work =
+            |mut session: Turn| async move { call.run(&mut session, &sql, parameters).await };
+        self.as_statement(scope, work).await
     }
 
     /// Runs `sql` for its effect, once with each list of parameters, and all in one transaction.
@@ -274,33 +271,12 @@ impl FlightSession {
     pub async fn update(
         self: &Arc<Self>,
         sql: String,
-        mut runs: Vec<Vec<Parameter>>,
-        restrictions: Restrictions,
+        runs: Vec<Vec<Parameter>>,
+        call: Call,
     ) -> Result<Option<i64>> {
-        let work = |mut session: Turn| async move {
-            let call = Call::begin(&mut session, restrictions);
-            let running = async {
-                // Where there is nothing to bind, drivers send a batch without rows.
-                if runs.is_empty() && parameters_of(&session.parse_with_marks(&sql).await?) == 0 {
-                    runs.push(Vec::new());
-                }
-                let (mut touched, count) = (Some(0), runs.len());
-                for (number, parameters) in (1..).zip(runs) {
-                    if number > 1 {
-                        next_statement(&session).await?;
-                    }
-                    let outcome =
-                        call.run_text(&mut session, &sql, parameters, number == count).await?;
-                    let tag = finish(outcome).await?;
-                    let rows = tag.rsplit(' ').next().and_then(|count| count.parse::<i64>().ok());
-                    touched = touched.zip(rows).map(|(before, rows)| before + rows);
-                }
-                Ok(touched)
-            };
-            let touched = running.await;
-            call.end(&mut session, touched).await
-        };
-        let (touched, interrupt) = self.as_statement(work).await?;
+        let scope = call.scope;
+        let work = |mut session: Turn| async move { call.update(&mut session, &sql, runs).await };
+        let (touched, interrupt) = self.as_statement(scope, work).await?;
         interrupt.end();
         Ok(touched)
     }
@@ -322,7 +298,7 @@ impl FlightSession {
                     session.meter().clone(),
                     answer,
                     interrupt,
-                    from.rows.0,
+                    Start::Row(from.rows.0),
                     session.arrow_numeric(),
                 )
                 .await)
@@ -357,92 +333,5 @@ impl FlightSession {
 impl Drop for FlightSession {
     fn drop(&mut self) {
         self.server.engine.metrics.connections.dec();
-    }
-}
-
-/// The statements of one call.
-struct Call {
-    restrictions: Restrictions,
-    began_in_block: bool,
-}
-
-impl Call {
-    fn begin(session: &mut Session, restrictions: Restrictions) -> Self {
-        session.restrict_to_one_call(restrictions.is_stateless);
-        Self { restrictions, began_in_block: session.in_transaction() }
-    }
-
-    /// Outside a block, a call is one transaction.
-    async fn end<T>(self, session: &mut Session, outcome: Result<T>) -> Result<T> {
-        if self.restrictions.is_stateless && !self.began_in_block && session.in_transaction() {
-            session.abandon_transaction().await;
-            return outcome.and(Err(needs_session_token("leaving a transaction open")));
-        }
-        match &outcome {
-            Ok(_) => session.conclude().await?,
-            Err(_) => session.fail().await,
-        }
-        outcome
-    }
-
-    /// Returns the outcome of the last statement of `sql`, which `is_last` in its call too.
-    async fn run_text(
-        &self,
-        session: &mut Session,
-        sql: &str,
-        parameters: Vec<Parameter>,
-        is_last: bool,
-    ) -> Result<Outcome> {
-        let mut outcome = Outcome::Done(Done::default());
-        let statements = session.parse_with_marks(sql).await?;
-        self.restrictions.check_writes(session, &statements)?;
-        let wanted = parameters_of(&statements);
-        if parameters.len() != wanted {
-            let given = parameters.len();
-            return Err(malformed(format!("{given} values were bound to {wanted} parameters")));
-        }
-        for (number, statement) in (1..).zip(&statements) {
-            if number > 1 {
-                session.interrupt().guard(finish(outcome)).await?;
-                next_statement(session).await?;
-            }
-            let is_last = is_last && number == statements.len();
-            let loses_changes =
-                statement.is_commit() && session.has_failed() && session.has_uncommitted_changes();
-            outcome = session.execute(statement, parameters.clone(), is_last).await?;
-            // Flight SQL has no tag by which to say so.
-            if loses_changes {
-                let message = "the transaction had failed, and was rolled back";
-                return Err(Error::new(SqlState::IN_FAILED_TRANSACTION, message));
-            }
-        }
-        Ok(outcome)
-    }
-}
-
-fn parameters_of(statements: &[Statement]) -> usize {
-    statements.iter().map(|it| it.parameter_count()).max().unwrap_or(0)
-}
-
-/// Each has the timeout that those before it have left.
-async fn next_statement(session: &Session) -> Result<()> {
-    session.interrupt().guard(async { Ok(()) }).await?;
-    session.end_statement();
-    session.begin_statement();
-    Ok(())
-}
-
-/// Reads past the rows, if there are any, and returns the tag.
-async fn finish(outcome: Outcome) -> Result<String> {
-    match outcome {
-        Outcome::Done(done) => Ok(done.tag),
-        Outcome::Rows(mut answer) => {
-            let mut rows = 0;
-            while let Some(batch) = answer.next(u64::MAX).await? {
-                rows += batch.num_rows() as u64;
-                tokio::task::consume_budget().await;
-            }
-            Ok(answer.tag(rows))
-        }
     }
 }

@@ -1,7 +1,7 @@
 //! Batches as the messages of a stream.
 //!
 //! Views and dictionaries become plain arrays, which every Arrow library reads, and which carry no
-//! bytes of rows that are not sent.
+//! bytes of rows that are not sent. Nothing is sent beneath a NULL, where a masked value may lie.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -19,6 +19,7 @@ use pivotwell_exchange::retyped;
 use pivotwell_formats::scan::infinity::refuse_to_export;
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_runtime::batch::{batch_of, cast_strictly, change_deeply, is_json};
+use pivotwell_runtime::nulls::blanked;
 use pivotwell_runtime::numerics::{Rounding, as_decimals, is_plain_numeric};
 
 use pivotwell_coordinator::blocking::blocking;
@@ -124,6 +125,11 @@ fn unwrapped(batch: &RecordBatch, to: &DataType, roundings: &[Rounding]) -> Resu
         _ => Ok(part),
     };
     let columns = batch.columns().iter().zip(roundings).map(|(column, &rounding)| {
+        // A `numeric` that does not fit must not fail from beneath a NULL.
+        let column = match column.data_type().is_nested() {
+            true => &blanked(column).map_err(Error::internal)?,
+            false => column,
+        };
         let values = change_deeply(column, &|part| change(part, rounding)).map_err(to_error)?;
         Ok((Field::new("", values.data_type().clone(), true), values))
     });
@@ -152,7 +158,7 @@ fn gather(batches: &[OfSlice], schema: &SchemaRef) -> Result<Vec<RecordBatch>, A
     let mut last_slice = None;
     for (slice, batch) in batches {
         let goes_on = last_slice.replace(slice) == Some(slice);
-        let batch = retyped(batch, schema)?;
+        let batch = as_sent(batch, schema)?;
         let bytes = page_bytes(&batch)?;
         match groups.last_mut().filter(|(_, before)| goes_on && before + bytes <= MAX_PAGE_BYTES) {
             Some((group, before)) => {
@@ -163,6 +169,12 @@ fn gather(batches: &[OfSlice], schema: &SchemaRef) -> Result<Vec<RecordBatch>, A
         }
     }
     groups.iter().map(|(group, _)| concat_batches(schema, group)).collect()
+}
+
+fn as_sent(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, ArrowError> {
+    let columns =
+        retyped(batch, schema)?.columns().iter().map(blanked).collect::<Result<_, _>>()?;
+    batch_of(schema.clone(), columns, batch.num_rows())
 }
 
 fn page_bytes(batch: &RecordBatch) -> Result<usize, ArrowError> {

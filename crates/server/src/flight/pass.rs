@@ -8,16 +8,18 @@
 //! catalog, where the next session looks for something newer. So is the first change in a driver's
 //! transaction, whose commit thus rests on no order of replies.
 
+mod record;
+mod register;
+
 use std::collections::BTreeMap;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use pivotwell_catalog::Catalog;
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use pivotwell_coordinator::blocking::blocking;
-use pivotwell_coordinator::session::{Remains, Session};
+use pivotwell_coordinator::session::{Remains, Session, lost_transaction};
+pub use record::{Record, ShownPasses};
 
 /// More would not fit in a header.
 const MAX_SETTINGS_BYTES: usize = 2048;
@@ -26,33 +28,30 @@ const TRANSACTION: &str = "open transaction";
 const TOO_LONG: &str = "lost settings";
 /// Begins the name of a header.
 const HEADER: &str = "header ";
+/// Begins the name of a header whose value is given by its place among the [`Carried::values`].
+const OBEYED_HEADER: &str = "obeyed header ";
 const FIRST_VALUES: &str = "first values";
+const UNINFORMED: &str = "not told of transactions";
 const VERSION: &str = "pass version";
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// Where a pass stands among the records of its login.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Version {
-    /// The same in all the sessions that have stood in for one another.
+    /// The first of the sessions that have begun with one another's passes.
     session: i64,
-    /// How many of them came before this one.
-    predecessors: u32,
-    /// How often the catalog has been told of a change.
-    records: u32,
+    /// The one of them that gave this pass out.
+    issuer: i64,
+    /// How many records they had made, as far as it knew.
+    records: u64,
+    /// That of the catalog, as the issuer last saw it.
+    continuity: String,
+    /// In microseconds.
+    issued_at: i64,
 }
 
-impl Version {
-    /// Whatever a session records late is older than all that its successor says.
-    fn number(self) -> i64 {
-        i64::from(self.predecessors) << 32 | i64::from(self.records)
-    }
-}
-
-impl Default for Version {
-    fn default() -> Self {
-        Self { session: rand::random(), predecessors: 0, records: 0 }
-    }
-}
-
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
 pub struct Carried {
     /// What `RESET` goes back to. `None` leaves that to the user's defaults and the first headers.
     pub first_values: Option<Vec<(String, String)>>,
@@ -61,90 +60,50 @@ pub struct Carried {
     /// The last value that each variable had in a header. Another value replaces the setting.
     pub headers: BTreeMap<String, String>,
     pub has_lost_settings: bool,
+    /// The client has never been told that the server has transactions.
+    pub is_uninformed: bool,
     /// The open block, with the id by which the client knows it.
     pub transaction: Option<(u64, Remains)>,
+    /// That block has changes in this very session. No pass carries this.
+    pub has_own_changes: bool,
     pub version: Version,
 }
 
-/// What the next session would begin with, by the client's pass or by the catalog.
-pub struct Record(Carried);
-
-impl Record {
-    /// For a session that begins with `carried`.
-    pub fn new(mut carried: Carried) -> Self {
-        carried.version.predecessors = carried.version.predecessors.saturating_add(1);
-        Self(carried)
-    }
-
-    /// Returns the pass for a reply. Once the catalog has a record, it is told of all changes.
-    pub async fn update(
-        &mut self,
-        now: Carried,
-        may_be_missed: bool,
-        catalog: &Catalog,
-        user: &str,
-    ) -> Result<Carried> {
-        let mut now = Carried { version: self.0.version, ..now };
-        let has_first_change = matches!(
-            (&self.0.transaction, &now.transaction),
-            (Some((_, Remains::Whole { is_lenient: true, .. })), Some((_, Remains::Lost { .. })))
-        );
-        let is_recorded = may_be_missed || has_first_change || now.version.records > 0;
-        if is_recorded && !now.means_the_same(&self.0) {
-            now.version.records = now.version.records.saturating_add(1);
-            let (catalog, user) = (catalog.clone(), user.to_owned());
-            let (session, version, text) =
-                (now.version.session, now.version.number(), now.encode());
-            blocking(move || catalog.record_pass(&user, session, version, &text)).await?;
-        }
-        self.0 = now.clone();
-        Ok(now)
-    }
-}
-
 impl Carried {
-    pub fn of(session: &Session, id: u64) -> Self {
-        let transaction = session.remains().map(|remains| (id, remains));
-        let has_lost_settings = session.has_yet_to_tell_of(&lost_settings());
-        let (settings, version) = (session.changed_variables(), Version::default());
-        let (first_values, headers) = (Some(session.first_values()), BTreeMap::new());
-        Self { first_values, settings, headers, has_lost_settings, transaction, version }
-    }
-
-    /// What the catalog has instead, if the client has missed that. A transaction goes on only with a
-    /// pass from inside one.
-    pub async fn latest(self, catalog: &Catalog, user: &str) -> Result<Self> {
-        let (catalog, user, session) = (catalog.clone(), user.to_owned(), self.version.session);
-        let recorded = blocking(move || catalog.recorded_pass(&user, session)).await?;
-        let recorded = recorded.and_then(|it| Self::decode(&it));
-        let Some(mut newer) = recorded.filter(|it| it.version.number() > self.version.number())
-        else {
-            return Ok(self);
-        };
-        // Programs give one login's pass to several connections, so the block may be another's. In
-        // that, this client's writes would be confirmed and never committed.
-        if self.transaction.is_none() {
-            newer.transaction = match newer.transaction {
-                // Its owner names it in each statement, and is told that it has ended.
-                Some((_, Remains::Whole { is_lenient: true, .. })) => None,
-                block => block.map(|(id, remains)| (id, remains.lost())),
-            };
+    pub fn of(session: &Session) -> Self {
+        let id = session.drivers_block().unwrap_or_default();
+        Self {
+            first_values: Some(session.first_values()),
+            settings: session.changed_variables(),
+            has_lost_settings: session.has_lost_settings(),
+            transaction: session.remains().map(|remains| (id, remains)),
+            has_own_changes: session.tables().catalog().has_changes(),
+            ..Self::default()
         }
-        Ok(newer)
     }
 
     /// Whether neither has a setting or a change that the other would lose.
     fn means_the_same(&self, other: &Self) -> bool {
-        let block = |it: &Self| {
-            it.transaction.as_ref().map(|(_, remains)| match remains {
-                Remains::Whole { settings, .. } => Some(settings.clone()),
-                Remains::Lost { .. } => None,
-            })
+        let block = |it: &Self| match it.transaction.as_ref()? {
+            // Its owner names it, or has the pass of its beginning.
+            (_, Remains::Whole { is_lenient: true, settings, .. }) if settings.is_empty() => None,
+            (id, Remains::Whole { settings, .. }) => Some((*id, Some(settings.clone()))),
+            (id, Remains::Lost { .. }) => Some((*id, None)),
         };
         self.settings == other.settings
             && self.headers == other.headers
             && self.has_lost_settings == other.has_lost_settings
+            && self.has_own_changes == other.has_own_changes
             && block(self) == block(other)
+    }
+
+    fn is_in_drivers_block(&self) -> bool {
+        self.transaction.as_ref().is_some_and(|(_, remains)| remains.is_drivers())
+    }
+
+    /// Its block, if it has one, cannot go on.
+    fn lose_block(&mut self) {
+        self.transaction.iter_mut().for_each(|(_, remains)| *remains = remains.lost());
     }
 
     pub fn restore(self, session: &mut Session) -> Result<()> {
@@ -154,20 +113,29 @@ impl Carried {
         for (name, value) in self.settings {
             session.set(&name, Some(value), false)?;
         }
-        if let Some((_, remains)) = self.transaction {
-            session.take_over(remains)?;
+        if let Some((id, remains)) = self.transaction {
+            session.take_over(id, remains)?;
         }
         if self.has_lost_settings {
-            session.tell_of_loss(lost_settings());
+            session.tell_of_loss(lost_settings(session.has_uncommitted_changes()));
         }
         Ok(())
     }
 
+    fn values(&self) -> impl Iterator<Item = &String> {
+        self.settings.iter().chain(self.first_values.iter().flatten()).map(|(_, value)| value)
+    }
+
     pub fn encode(&self) -> String {
         let mut pairs = self.settings.clone();
-        pairs.extend(self.headers.iter().map(|(name, it)| (format!("{HEADER}{name}"), it.clone())));
         if let Some(values) = &self.first_values {
             pairs.push((FIRST_VALUES.into(), serde_json::to_string(values).unwrap_or_default()));
+        }
+        for (name, value) in &self.headers {
+            pairs.push(match self.values().position(|it| it == value) {
+                Some(place) => (format!("{OBEYED_HEADER}{name}"), place.to_string()),
+                None => (format!("{HEADER}{name}"), value.clone()),
+            });
         }
         let fits = serde_json::to_vec(&pairs).is_ok_and(|it| it.len() <= MAX_SETTINGS_BYTES);
         if !fits || self.has_lost_settings {
@@ -177,9 +145,9 @@ impl Carried {
             let text =
                 |remains: &Remains| serde_json::to_string(&(id, remains)).unwrap_or_default();
             let whole = Some(text(remains)).filter(|it| it.len() <= MAX_SETTINGS_BYTES);
-            pairs
-                .push((TRANSACTION.into(), whole.unwrap_or_else(|| text(&remains.clone().lost()))));
+            pairs.push((TRANSACTION.into(), whole.unwrap_or_else(|| text(&remains.lost()))));
         }
+        pairs.extend(self.is_uninformed.then(|| (UNINFORMED.into(), String::new())));
         pairs.push((VERSION.into(), serde_json::to_string(&self.version).unwrap_or_default()));
         URL_SAFE_NO_PAD.encode(serde_json::to_vec(&pairs).unwrap_or_default())
     }
@@ -191,9 +159,14 @@ impl Carried {
         for (name, value) in pairs {
             match &*name {
                 TOO_LONG => carried.has_lost_settings = true,
+                UNINFORMED => carried.is_uninformed = true,
                 TRANSACTION => carried.transaction = Some(serde_json::from_str(&value).ok()?),
                 FIRST_VALUES => carried.first_values = Some(serde_json::from_str(&value).ok()?),
                 VERSION => carried.version = serde_json::from_str(&value).ok()?,
+                _ if let Some(header) = name.strip_prefix(OBEYED_HEADER) => {
+                    let value = carried.values().nth(value.parse().ok()?)?.clone();
+                    carried.headers.insert(header.into(), value);
+                }
                 _ => match name.strip_prefix(HEADER) {
                     Some(header) => drop(carried.headers.insert(header.into(), value)),
                     None => carried.settings.push((name, value)),
@@ -204,11 +177,32 @@ impl Carried {
     }
 }
 
-fn lost_settings() -> Error {
+impl From<Carried> for String {
+    fn from(carried: Carried) -> Self {
+        carried.encode()
+    }
+}
+
+impl TryFrom<String> for Carried {
+    type Error = &'static str;
+
+    fn try_from(encoded: String) -> Result<Self, Self::Error> {
+        Self::decode(&encoded).ok_or("it is no pass")
+    }
+}
+
+pub fn lost_settings(with_transaction: bool) -> Error {
+    let why = "They were too long to be carried to this one, or connections share its pass, or the \
+               catalog may have lost its record of them.";
+    if with_transaction {
+        return lost_transaction().with_hint(format!(
+            "Send ROLLBACK, check the session's settings, and run it again. {why}"
+        ));
+    }
     Error::new(
         SqlState::NOT_IN_PREREQUISITE_STATE,
         "the session has ended, and its settings with it",
     )
-    .with_detail("They were too long to be carried to this one.")
-    .with_hint("Set them again.")
+    .with_detail(why)
+    .with_hint("Set them again. If a transaction was open, roll it back and run it again.")
 }

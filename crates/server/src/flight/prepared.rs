@@ -15,6 +15,7 @@ use super::contract::malformed;
 use super::flight_session::{FlightSession, Turn};
 use super::pages::{client_schema, schema_bytes};
 use super::parameters;
+use super::transactions::Scope;
 use pivotwell_coordinator::blocking::blocking;
 use pivotwell_coordinator::memory::bounded;
 use pivotwell_coordinator::session::{Description, Parameter};
@@ -25,8 +26,8 @@ pub struct Prepared {
     pub sql: String,
     #[prost(message, repeated, tag = "2")]
     pub values: Vec<FlightData>,
-    /// The transaction that it was prepared in, if the client's pass does not know of that. After a
-    /// reconnection the statement then fails, and does not commit by itself.
+    /// The transaction that it was prepared in, and runs in. For ADBC, only if its pass does not know
+    /// of that: after a reconnection the statement then fails, and does not commit by itself.
     #[prost(bytes = "bytes", optional, tag = "3")]
     pub transaction: Option<Bytes>,
 }
@@ -54,7 +55,8 @@ impl Prepared {
     pub async fn runs(&self) -> Result<Vec<Vec<Parameter>>> {
         let values = self.values.clone();
         let has_batches = values.iter().filter(|it| !it.data_header.is_empty()).count() > 1;
-        if !has_batches {
+        // Columns without a batch are an empty table of values. With neither, nothing was bound.
+        if !has_batches && parameters::names(&values).is_empty() {
             return Ok(vec![Vec::new()]);
         }
         blocking(move || bounded(|| parameters::decode(&values))).await
@@ -72,7 +74,11 @@ impl Prepared {
     }
 
     /// Several statements have no description, since each may depend on those before it.
-    pub async fn describe(&self, flight_session: &Arc<FlightSession>) -> Result<Description> {
+    pub async fn describe(
+        &self,
+        flight_session: &Arc<FlightSession>,
+        scope: Scope,
+    ) -> Result<Description> {
         let (sql, bound) = (self.sql.clone(), self.only_run().await?);
         let work = |session: Turn| async move {
             let [statement] = &session.parse_with_marks(&sql).await?[..] else {
@@ -82,7 +88,7 @@ impl Prepared {
             declared.resize(statement.parameter_count(), Parameter::null(None));
             session.describe(statement, declared).await
         };
-        let (description, interrupt) = flight_session.as_statement(work).await?;
+        let (description, interrupt) = flight_session.as_statement(scope, work).await?;
         interrupt.end();
         Ok(description)
     }
@@ -91,8 +97,9 @@ impl Prepared {
         &self,
         flight_session: &Arc<FlightSession>,
         client: Client,
+        scope: Scope,
     ) -> Result<ActionCreatePreparedStatementResult> {
-        let Description { parameters, columns } = match self.describe(flight_session).await {
+        let Description { parameters, columns } = match self.describe(flight_session, scope).await {
             // The types of the values may yet settle what the text alone leaves open.
             Err(error)
                 if (self.sql.contains("$1") || self.sql.contains('?'))

@@ -71,6 +71,18 @@ pub struct Delivery {
     pub receipts: Option<Receipts>,
 }
 
+/// What an answer begins after.
+pub enum Start {
+    /// So many of its query's rows.
+    Row(u64),
+    /// The commit of its call's changes.
+    Commit,
+}
+
+pub fn roundings_of(answer: &Answer) -> Arc<[Rounding]> {
+    answer.schema().fields().iter().map(|it| Rounding::of(it)).collect()
+}
+
 /// What follows: a page, or with `None` the end.
 type Next = Result<Option<Page>>;
 
@@ -79,16 +91,20 @@ impl Results {
         Self { open: Arc::default(), tasks: TaskTracker::new(), shutdown }
     }
 
-    /// `answer` begins after the first `rows` rows of its query's.
     pub async fn add(
         &self,
         owner: &Identity,
         meter: Meter,
         mut answer: Answer,
         interrupt: Interrupt,
-        rows: u64,
+        start: Start,
         numeric: ArrowNumeric,
     ) -> Arc<Delivery> {
+        let (id, rows) = match (start, answer.query()) {
+            (Start::Commit, _) => (ResultId::Committed(rand::random()), 0),
+            (Start::Row(rows), Some(query)) => (ResultId::Query(query), rows),
+            (Start::Row(rows), None) => (ResultId::Local(rand::random()), rows),
+        };
         let (pages, coming) = mpsc::channel(1);
         let schema = client_schema(answer.schema(), numeric);
         // A plain `numeric` is converted with its page, where its error is the client's.
@@ -98,7 +114,7 @@ impl Results {
             answer.prefer(&schema).await;
         }
         let delivery = Arc::new(Delivery {
-            id: answer.query().map_or_else(|| ResultId::Local(rand::random()), ResultId::Query),
+            id,
             schema,
             interrupt,
             begun: CancellationToken::new(),
@@ -200,8 +216,7 @@ impl Delivery {
         let (schema, interrupt) = (self.schema.clone(), self.interrupt.clone());
         let (begun, receipts) = (self.begun.clone(), self.receipts.clone());
         let (rows, claimed) = (*self.confirmed.borrow(), self.claimed.clone());
-        let roundings: Arc<[_]> =
-            answer.schema().fields().iter().map(|it| Rounding::of(it)).collect();
+        let roundings = roundings_of(&answer);
         async move {
             let moving = async {
                 let slice_after = |rows| receipts.as_ref().and_then(|it| it.page_end(rows));

@@ -1,12 +1,12 @@
 //! The calls of Flight, for a client that has logged in.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow_flight::flight_service_server::FlightService;
-use arrow_flight::sql::{Any, Command, DoPutPreparedStatementResult, DoPutUpdateResult};
+use arrow_flight::sql::{Any, Command, DoPutPreparedStatementResult, DoPutUpdateResult, SqlInfo};
 use arrow_flight::{
     Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightEndpoint, FlightInfo,
     HandshakeRequest, HandshakeResponse, PollInfo, PutResult, SchemaResult, Ticket,
@@ -16,16 +16,19 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use pivotwell_protocol::{Error, Result, SqlState};
 use prost::Message;
+use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::actions::ACTIONS;
-use super::client::{Client, Restrictions};
+use super::call::{Call, Notes, Ran};
+use super::client::Client;
 use super::contract::{Position, ResultId, malformed, status};
 use super::flight_session::FlightSession;
 use super::pages::{client_schema, message, schema_bytes, schema_message};
 use super::prepared::{Prepared, no_columns};
-use super::results::{Confirmations, Delivery};
-use super::{Server, metadata, parameters};
+use super::results::{Confirmations, Delivery, Start};
+use super::transactions::Scope;
+use super::{READS_AT_ONCE, Server, metadata, outgoing, parameters};
 use pivotwell_coordinator::listener::{Peer, is_local};
 use pivotwell_coordinator::session::{LatestQuery, Outcome, Parameter};
 
@@ -35,8 +38,9 @@ const POLL_WAIT: Duration = Duration::from_secs(1);
 pub struct Service {
     pub peer: Peer,
     pub client: Client,
-    /// Set if the call may change the session, and its client may miss the pass of the reply.
-    pub must_record: Arc<AtomicBool>,
+    pub notes: Arc<Notes>,
+    /// Its connection's.
+    pub reads: Arc<Semaphore>,
     /// The address that the client called.
     pub reached_as: String,
     pub server: Server,
@@ -55,7 +59,7 @@ enum Started {
 /// What a `DoPut` has brought.
 enum Put {
     Bound(Prepared),
-    Update(String, Vec<Vec<Parameter>>, Restrictions),
+    Update(String, Vec<Vec<Parameter>>, Call),
 }
 
 impl Service {
@@ -74,25 +78,20 @@ impl Service {
             return complete(schema_bytes(batch.schema_ref())?, vec![endpoint]);
         };
         self.may_change_session();
-        let restrictions = self.restrictions(&command, &prepared);
-        let values = self.flight_session.failing(prepared.only_run().await).await?;
-        match self.flight_session.run(prepared.sql, values, restrictions).await? {
-            (Outcome::Rows(answer), interrupt) => {
-                let (results, identity) = (&self.server.results, &self.flight_session.identity);
+        let call = self.call_of(&command, &prepared);
+        let values = self.flight_session.failing_in(call.scope, prepared.only_run().await).await?;
+        let (Ran { outcome, numeric, has_committed }, interrupt) =
+            self.flight_session.run(prepared.sql, values, call).await?;
+        match outcome {
+            Outcome::Rows(answer) => {
+                let FlightSession { identity, account, .. } = &*self.flight_session;
+                let start = if has_committed { Start::Commit } else { Start::Row(0) };
+                let (results, meter) = (&self.server.results, account.meter.clone());
                 Ok(Started::Rows(
-                    results
-                        .add(
-                            identity,
-                            self.flight_session.account.meter.clone(),
-                            answer,
-                            interrupt,
-                            0,
-                            self.flight_session.arrow_numeric(),
-                        )
-                        .await,
+                    results.add(identity, meter, answer, interrupt, start, numeric).await,
                 ))
             }
-            (Outcome::Done(done), _) => {
+            Outcome::Done(done) => {
                 let notice = done.notice.and_then(|it| serde_json::to_vec(&it).ok());
                 let (schema, app_metadata) =
                     (schema_bytes(&no_columns())?, notice.unwrap_or_default().into());
@@ -106,22 +105,38 @@ impl Service {
     }
 
     pub(super) fn may_change_session(&self) {
-        self.must_record.store(!self.client.takes_every_pass(), Relaxed);
+        self.notes.must_record.store(!self.client.takes_every_pass(), Relaxed);
     }
 
-    /// Arrow's JDBC driver prepares every statement, and binds the columns that it was told of.
-    fn restrictions(&self, command: &Command, prepared: &Prepared) -> Restrictions {
+    /// See [`Client::restrictions`].
+    pub(super) fn call(&self, scope: Scope, is_unlike_jdbc: bool) -> Call {
+        Call {
+            restrictions: self
+                .client
+                .restrictions(is_unlike_jdbc, self.flight_session.is_uninformed.load(Relaxed)),
+            scope,
+            notes: self.notes.clone(),
+        }
+    }
+
+    fn call_of(&self, command: &Command, prepared: &Prepared) -> Call {
         use Command::{CommandStatementQuery, CommandStatementUpdate};
         let is_unprepared = matches!(command, CommandStatementQuery(_) | CommandStatementUpdate(_));
-        self.client.restrictions(is_unprepared || prepared.binds_own_columns())
+        let scope = match Scope::of(prepared.transaction.as_deref()) {
+            scope if is_unprepared || !self.client.is_adbc() => scope,
+            Scope::Named(id) if !self.flight_session.transaction_ids.lock().contains(id) => {
+                Scope::Named(id)
+            }
+            _ => Scope::Open,
+        };
+        // Arrow's JDBC driver prepares every statement, and binds the columns that it was told of.
+        self.call(scope, is_unprepared || prepared.binds_own_columns())
     }
 
     /// `None` if the command holds no SQL.
     fn statement(&self, command: &Command) -> Result<Option<Prepared>> {
         let written = |sql, transaction: &Option<Bytes>| {
-            self.flight_session
-                .check_transaction(transaction.as_deref())
-                .map(|()| Some(Prepared::new(sql)))
+            Ok(Some(Prepared { transaction: transaction.clone(), ..Prepared::new(sql) }))
         };
         let handle = match command {
             Command::CommandStatementQuery(it) => return written(&it.query, &it.transaction_id),
@@ -130,9 +145,7 @@ impl Service {
             Command::CommandPreparedStatementUpdate(it) => &it.prepared_statement_handle,
             _ => return Ok(None),
         };
-        let prepared = Prepared::of_handle(handle.clone())?;
-        self.flight_session.check_transaction(prepared.transaction.as_deref())?;
-        Ok(Some(prepared))
+        Prepared::of_handle(handle.clone()).map(Some)
     }
 
     async fn browse(&self, command: Command) -> Result<RecordBatch> {
@@ -164,10 +177,11 @@ impl Service {
             (None, ResultId::Query(query)) => {
                 self.flight_session.resume(query, position.bookmark()).await?
             }
-            (None, ResultId::Local(_)) => {
+            (None, result @ (ResultId::Local(_) | ResultId::Committed(_))) => {
                 let detail = "It was read, was left unread, or was made by another coordinator.";
                 let message = "the ticket's answer is not here";
-                return Err(Error::new(SqlState::INVALID_CURSOR_NAME, message).with_detail(detail));
+                let error = Error::new(SqlState::INVALID_CURSOR_NAME, message).with_detail(detail);
+                return Err(result.failure(error));
             }
         };
         let latest = LatestQuery::default();
@@ -233,11 +247,9 @@ impl Service {
         let Some(prepared) = self.statement(&command)? else {
             return schema_bytes(self.browse(command).await?.schema_ref());
         };
-        let columns = self
-            .flight_session
-            .failing(prepared.describe(&self.flight_session).await)
-            .await?
-            .columns;
+        let scope = self.call_of(&command, &prepared).scope;
+        let described = prepared.describe(&self.flight_session, scope).await;
+        let columns = self.flight_session.failing_in(scope, described).await?.columns;
         schema_bytes(&client_schema(
             &columns.unwrap_or(no_columns()),
             self.flight_session.arrow_numeric(),
@@ -248,7 +260,14 @@ impl Service {
         match command(ticket.clone())? {
             Command::TicketStatementQuery(_) => self.read(&ticket, None).await,
             command => {
+                // ADBC asks for this alone, and only as it connects.
+                let informs = matches!(&command, Command::CommandGetSqlInfo(it)
+                    if it.info == [SqlInfo::FlightSqlServerTransaction as u32]);
                 let batch = self.browse(command).await?;
+                if informs {
+                    self.flight_session.is_uninformed.store(false, Relaxed);
+                    self.notes.informs.store(true, Relaxed);
+                }
                 Ok(all([schema_message(batch.schema_ref()), message(&batch)?]))
             }
         }
@@ -260,13 +279,19 @@ impl Service {
         confirmations: Option<Confirmations>,
     ) -> Result<Messages<FlightData>> {
         let position = Position::of_ticket(ticket)?;
+        let permit = outgoing::permit(&self.reads, READS_AT_ONCE, "unread answers");
+        let permit = permit.map_err(|error| position.result.failure(error))?;
         // What an earlier reader has yet to confirm must not count once this one has been let in.
         let results = &self.server.results;
         results
             .find(&self.flight_session.identity, position.result)
             .inspect(|it| results.renew(it));
         let delivery = self.find(position).await?;
-        Ok(results.read(delivery, position.bookmark(), confirmations).map_err(status).boxed())
+        let is_tied = confirmations.is_none() || self.flight_session.in_transaction();
+        delivery.receipts.iter().for_each(|it| it.set_tied(is_tied));
+        let messages = results.read(delivery, position.bookmark(), confirmations);
+        self.notes.read.get_or_init(|| permit);
+        Ok(messages.map_err(move |error| status(position.result.failure(error))).boxed())
     }
 
     async fn put(&self, incoming: Streaming<FlightData>) -> Result<Vec<u8>> {
@@ -275,8 +300,8 @@ impl Service {
                 let prepared_statement_handle = Some(query.handle());
                 DoPutPreparedStatementResult { prepared_statement_handle }.encode_to_vec()
             }
-            Put::Update(sql, runs, restrictions) => {
-                let touched = self.flight_session.update(sql, runs, restrictions).await?;
+            Put::Update(sql, runs, call) => {
+                let touched = self.flight_session.update(sql, runs, call).await?;
                 DoPutUpdateResult { record_count: touched.unwrap_or(0) }.encode_to_vec()
             }
         })
@@ -304,8 +329,8 @@ impl Service {
             prepared.only_run().await?;
             return Ok(Put::Bound(prepared));
         }
-        let (runs, restrictions) = (prepared.runs().await?, self.restrictions(&command, &prepared));
-        Ok(Put::Update(prepared.sql, runs, restrictions))
+        let (runs, call) = (prepared.runs().await?, self.call_of(&command, &prepared));
+        Ok(Put::Update(prepared.sql, runs, call))
     }
 
     async fn exchange(&self, mut incoming: Streaming<FlightData>) -> Result<Messages<FlightData>> {

@@ -6,7 +6,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow_flight::flight_service_server::FlightServiceServer;
 use base64::Engine as _;
@@ -16,18 +16,24 @@ use hyper::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use hyper::{Request, Response};
 use parking_lot::Mutex;
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tonic::body::Body;
 use tonic::codegen::Service as _;
 use tonic::{Code, Status};
 
-use super::Server;
+use super::call::Notes;
 use super::client::Client;
-use super::contract::{BETWEEN_TOKEN_AND_SESSION, SESSION_HEADER, USER_HEADER, malformed, status};
+use super::contract::{
+    BETWEEN_TOKEN_AND_SESSION, SESSION_HEADER, TRANSACTION_HEADER, USER_HEADER, malformed, status,
+};
 use super::flight_session::FlightSession;
 use super::incoming::Allowance;
-use super::pass::Carried;
+use super::outgoing::{Permitted, permit};
+use super::pass::{Carried, Record};
 use super::service::Service;
+use super::transactions;
+use super::{CALLS_AT_ONCE, READS_AT_ONCE, Server};
 use pivotwell_coordinator::listener::Peer;
 use pivotwell_coordinator::logins::Login;
 use pivotwell_coordinator::session::is_variable;
@@ -42,6 +48,9 @@ pub struct Visit {
     flight_session: Mutex<Option<Arc<FlightSession>>>,
     /// Held while a session is begun.
     admitting: tokio::sync::Mutex<()>,
+    /// Has a permit for each answer that it may yet begin to read.
+    reads: Arc<Semaphore>,
+    calls: Arc<Semaphore>,
     pub logged_in: CancellationToken,
 }
 
@@ -55,35 +64,38 @@ enum Credentials {
 impl Visit {
     pub fn new(server: Server, peer: Peer) -> Self {
         let (flight_session, admitting, logged_in) = Default::default();
-        Self { server, peer, flight_session, admitting, logged_in }
+        let [reads, calls] =
+            [READS_AT_ONCE, CALLS_AT_ONCE].map(|it| Arc::new(Semaphore::new(it as usize)));
+        Self { server, peer, flight_session, admitting, reads, calls, logged_in }
     }
 
     pub async fn answer(
         self: Arc<Self>,
         request: Request<Incoming>,
     ) -> Result<Response<Body>, Infallible> {
-        let (flight_session, token) = match self.admit(request.headers()).await {
-            Ok(admitted) => admitted,
-            Err(error) => return Ok(status(error).into_http()),
-        };
-        let allowance = match Allowance::new(flight_session.account.clone()) {
-            Ok(allowance) => allowance,
-            Err(error) => return Ok(status(error).into_http()),
-        };
-        if let Err(error) =
-            flight_session.failing(flight_session.obey(settings_in(request.headers())).await).await
-        {
-            return Ok(status(error).into_http());
-        }
+        let notes = Arc::<Notes>::default();
+        Ok(self.serve(request, &notes).await.unwrap_or_else(|error| {
+            let has_effects = notes.has_effects.load(Relaxed);
+            status(if has_effects { error.after_effect() } else { error }).into_http()
+        }))
+    }
+
+    /// The errors of the call's own statements are in the response.
+    async fn serve(
+        &self,
+        request: Request<Incoming>,
+        notes: &Arc<Notes>,
+    ) -> Result<Response<Body>> {
+        let place = permit(&self.calls, CALLS_AT_ONCE, "calls")?;
+        let (flight_session, token) = self.admit(request.headers()).await?;
+        let allowance = Allowance::new(flight_session.account.clone())?;
+        flight_session.failing(flight_session.obey(settings_in(request.headers())).await).await?;
         let reached_as = request.uri().authority().map(ToString::to_string).unwrap_or_default();
-        let shown = match Credentials::read(request.headers()) {
-            Ok(Credentials::Pass { carried, .. }) => Some(carried),
-            _ => session_in(request.headers()),
-        };
+        let shown = shown_in(request.headers());
         let client = Client::new(request.headers(), shown.as_ref());
-        let (has_pass, must_record) = (client.has_pass, Arc::new(AtomicBool::new(false)));
         let service = Service {
-            must_record: must_record.clone(),
+            notes: notes.clone(),
+            reads: self.reads.clone(),
             client,
             peer: self.peer,
             reached_as,
@@ -91,28 +103,37 @@ impl Visit {
             flight_session: flight_session.clone(),
         };
         let service = FlightServiceServer::new(service);
-        let [is_get, is_put] = ["/DoGet", "/DoPut"].map(|it| request.uri().path().ends_with(it));
+        let [is_get, is_put, is_login] =
+            ["/DoGet", "/DoPut", "/Handshake"].map(|it| request.uri().path().ends_with(it));
+        // Clients open connections of their own for these two.
+        if !is_get && !is_login {
+            flight_session.record.note_shown(shown.as_ref());
+        }
         let request = request.map(|body| allowance.clone().meter(body, MAX_REQUEST_BYTES));
-        let mut response =
-            service.max_decoding_message_size(MAX_REQUEST_BYTES).call(request).await?;
+        let Ok(mut response) =
+            service.max_decoding_message_size(MAX_REQUEST_BYTES).call(request).await;
+        for permit in notes.read.get().into_iter().chain([&place]) {
+            response = response.map(|body| Body::new(Permitted(body, permit.clone())));
+        }
         // A message that is too long is refused before the service sees it.
         if Status::from_header_map(response.headers())
             .is_some_and(|it| it.code() == Code::OutOfRange)
         {
             flight_session.fail().await;
         }
-        if let Err(error) = flight_session.failing(allowance.answered()).await {
-            return Ok(status(error).into_http());
-        }
-        if is_get && has_pass {
+        flight_session.failing(allowance.answered()).await?;
+        if is_get && client.has_pass && !notes.informs.load(Relaxed) {
             return Ok(response);
         }
-        let carried = match flight_session.carried(is_put || must_record.load(Relaxed)).await {
-            Ok(carried) => carried,
-            Err(error) => return Ok(status(error).into_http()),
-        };
-        if let Some(pass) = pass(&token, &carried).filter(|_| !(is_put && has_pass)) {
+        let carried = flight_session.carried(is_put || notes.must_record.load(Relaxed)).await;
+        if carried.is_err() && notes.ends_transaction.load(Relaxed) && client.is_adbc() {
+            transactions::bar(&flight_session).await;
+        }
+        if let Some(pass) = pass(&token, &carried?).filter(|_| !(is_put && client.has_pass)) {
             response.headers_mut().insert(AUTHORIZATION, pass);
+            if flight_session.in_transaction() {
+                response.headers_mut().insert(TRANSACTION_HEADER, HeaderValue::from_static("open"));
+            }
         }
         Ok(response)
     }
@@ -154,7 +175,7 @@ impl Visit {
         if is_new {
             self.server.engine.await_room_for_a_session(&identity.name).await;
         }
-        let flight_session = self.flight_session_for(identity, credentials, headers).await?;
+        let flight_session = self.flight_session_for(identity, headers).await?;
         flight_session.remember(&token);
         Ok((flight_session, token))
     }
@@ -163,7 +184,6 @@ impl Visit {
     async fn flight_session_for(
         &self,
         identity: Identity,
-        credentials: Credentials,
         headers: &HeaderMap,
     ) -> Result<Arc<FlightSession>> {
         let _alone = self.admitting.lock().await;
@@ -178,21 +198,21 @@ impl Visit {
         {
             return Ok(flight_session.clone());
         }
-        let catalog = self.server.engine.catalog();
-        let carried = match (earlier, credentials, headers.contains_key(SESSION_HEADER)) {
-            (Some(terminated), ..) => terminated.carried(false).await?,
-            (_, Credentials::Pass { carried, .. }, _) => {
-                carried.latest(catalog, &identity.name).await?
+        let pass = match (earlier, shown_in(headers)) {
+            (Some(terminated), _) => Some(terminated.carried(false).await?),
+            (_, None) if headers.contains_key(SESSION_HEADER) => {
+                return Err(malformed("the session's header is not from a pass"));
             }
-            (.., true) => session_in(headers)
-                .ok_or_else(|| malformed("the session's header is not from a pass"))?,
-            _ => Carried::default(),
+            (_, shown) => shown,
         };
+        let (client, settings) = (Client::new(headers, pass.as_ref()), settings_in(headers));
+        let record = Record::new(&self.server, &identity.name, pass.as_ref());
+        let carried = record.begin(pass, client, &settings).await?;
         let mut present = self.flight_session.lock();
         // It may hold the last connection that its user may have.
         present.take_if(|flight_session| flight_session.activity.terminated.is_cancelled());
         let flight_session =
-            FlightSession::new(&self.server, identity, settings_in(headers), carried)?;
+            FlightSession::new(&self.server, identity, settings, carried, record, client)?;
         self.logged_in.cancel();
         Ok(present.insert(Arc::new(flight_session)).clone())
     }
@@ -225,9 +245,12 @@ fn pass(token: &str, carried: &Carried) -> Option<HeaderValue> {
     Some(pass)
 }
 
-/// The part of a pass without the login, which a client shows beside a password.
-fn session_in(headers: &HeaderMap) -> Option<Carried> {
-    Carried::decode(headers.get(SESSION_HEADER)?.to_str().ok()?)
+/// What the call's pass carries. A client may also show that part of one beside a password.
+fn shown_in(headers: &HeaderMap) -> Option<Carried> {
+    match Credentials::read(headers) {
+        Ok(Credentials::Pass { carried, .. }) => Some(carried),
+        _ => Carried::decode(headers.get(SESSION_HEADER)?.to_str().ok()?),
+    }
 }
 
 /// The headers of a call that are named like variables.

@@ -8,16 +8,17 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use pivotwell_sql::system::WorkerState;
-use pivotwell_sql::tables::StoredFiles;
 use pivotwell_transport::monitoring::OPEN_METRICS;
 use serde_json::{Value, json};
 
 use super::problem::Reply;
-use super::visitor::Visitor;
+use super::visitor::UnprovenVisitor;
 use super::{Site, VERSION};
 
 /// A scheduler that has not stepped for this long is stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
+/// A proof that is under way, as just after a start, only delays a query.
+const FOR_A_PROOF: Duration = Duration::from_secs(2);
 
 type Verdict = (StatusCode, Json<Value>);
 
@@ -28,11 +29,17 @@ pub async fn health(State(site): State<Site>) -> Reply<Verdict> {
 
 /// Fails whenever a query sent here now could not run.
 pub async fn ready(State(site): State<Site>) -> Reply<Verdict> {
-    let verdict = site.blocking(|site| {
+    let storage = &site.engine.storage;
+    let is_proven = storage.believes_catalog()
+        || matches!(tokio::time::timeout(FOR_A_PROOF, storage.await_proof()).await, Ok(Ok(_)));
+    let verdict = site.blocking(move |site| {
         Ok(examine(site, |workers| match site.catalog.refresh() {
             Err(_) => Some("the catalog cannot be read"),
             Ok(()) if workers == 0 => Some("no worker is active"),
-            Ok(()) => site.engine.peers.check_fitness().err().map(|_| "it is cut off from workers"),
+            Ok(()) if site.engine.peers.check_fitness().is_err() => {
+                Some("it is cut off from workers")
+            }
+            Ok(()) => (!is_proven).then_some("the catalog is not proven current"),
         }))
     });
     Ok(verdict.await?)
@@ -55,9 +62,8 @@ fn examine(site: &Site, further: impl FnOnce(usize) -> Option<&'static str>) -> 
 
 pub async fn metrics(State(site): State<Site>) -> Reply<impl IntoResponse> {
     let text = site.blocking(|Site { engine, .. }| {
-        if let Ok(short) = StoredFiles::under_replicated(&engine.storage) {
-            engine.metrics.files_under_replicated.set(short.values().sum::<u64>() as i64);
-        }
+        engine.metrics.files_under_replicated.set(engine.storage.files_under_replicated() as i64);
+        engine.metrics.workers_lost.set(engine.storage.lost_workers().len() as i64);
         Ok(engine.metrics.encode(&engine.driver, &engine.storage.workers()))
     });
     let text = text.await?;
@@ -65,11 +71,15 @@ pub async fn metrics(State(site): State<Site>) -> Reply<impl IntoResponse> {
 }
 
 /// What the top of every page of the console shows.
-pub async fn overview(State(site): State<Site>, Visitor(identity): Visitor) -> Reply<Json<Value>> {
+pub async fn overview(
+    State(site): State<Site>,
+    UnprovenVisitor(identity): UnprovenVisitor,
+) -> Reply<Json<Value>> {
     let counting = site.blocking(|site| {
-        Ok([WorkerState::Active, WorkerState::Silent].map(|it| workers_in(site, it)))
+        let counts = [WorkerState::Active, WorkerState::Silent].map(|it| workers_in(site, it));
+        Ok((counts, site.engine.storage.lost_workers()))
     });
-    let [active, silent] = counting.await?;
+    let ([active, silent], lost) = counting.await?;
     Ok(Json(json!({
         "account": identity.account.map(|it| it.to_string()).unwrap_or_default(),
         "user": identity.name,
@@ -78,6 +88,7 @@ pub async fn overview(State(site): State<Site>, Visitor(identity): Visitor) -> R
         "version": VERSION,
         "workers_active": active,
         "workers_silent": silent,
+        "workers_lost": lost,
     })))
 }
 

@@ -6,6 +6,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use chrono::{DateTime, Utc};
 use pivotwell_catalog::{AdaptationRecord, QueryRecord, Shown};
+use pivotwell_protocol::profile::{AttemptOutcome, NodeState};
 use pivotwell_protocol::{Error, Identity, QueryId, Result, SqlState, Totals};
 use pivotwell_sql::system::Live;
 use serde::Deserialize;
@@ -51,7 +52,10 @@ pub async fn detail(
         }
         // The log is read last, so that it has every pivot that the profile has.
         let profile = site.engine.driver.profile(id)?;
-        let profile = profile.and_then(|json| json.parse::<Value>().ok());
+        let mut profile = profile.and_then(|json| json.parse::<Value>().ok());
+        if record.finished_at.is_some() {
+            profile.iter_mut().for_each(stop_all);
+        }
         let pivots = site.catalog.adaptations(id.0..id.0 + 1, 1)?;
         let pivots: Vec<_> = pivots.iter().take(MAX_PIVOTS).map(describe_pivot).collect();
         Ok(json!({ "query": describe(site, &record, &identity), "pivots": pivots, "picture": profile }))
@@ -72,6 +76,23 @@ pub async fn cancel(
     Ok(cancelling.await?)
 }
 
+/// The last profile of a query that lost its coordinator is one that was saved while it ran.
+fn stop_all(profile: &mut Value) {
+    fn items<'a>(of: &'a mut Value, path: &str) -> impl Iterator<Item = &'a mut Value> + use<'a> {
+        of.pointer_mut(path).and_then(Value::as_array_mut).into_iter().flatten()
+    }
+    for attempt in items(profile, "/timeline/attempts") {
+        if attempt["outcome"] == json!(AttemptOutcome::Running) {
+            attempt["outcome"] = json!(AttemptOutcome::Dismissed);
+        }
+    }
+    for node in items(profile, "/plans").flat_map(|plan| items(plan, "/nodes")) {
+        if node["state"] == json!(NodeState::Running) {
+            node["state"] = json!(NodeState::Stopped);
+        }
+    }
+}
+
 fn find(site: &Site, identity: &Identity, id: QueryId) -> Result<QueryRecord> {
     let record = site.catalog.query(id)?;
     record.filter(|record| identity.may_see(&record.user)).ok_or_else(|| {
@@ -83,6 +104,8 @@ fn find(site: &Site, identity: &Identity, id: QueryId) -> Result<QueryRecord> {
 fn describe(site: &Site, record: &QueryRecord, reader: &Identity) -> Value {
     let live = record.finished_at.is_none().then(|| site.engine.live());
     let totals = live.as_ref().and_then(|live| live.totals(record.id)).unwrap_or(record.totals);
+    // The recorded version is the one whose pivots are in the log.
+    let totals = Totals { plan_version: record.totals.plan_version, ..totals };
     let is_open = record.is_open_to(reader);
     let rows_only = Totals { rows_streamed: totals.rows_streamed, ..Totals::default() };
     let totals = if is_open { totals } else { rows_only };

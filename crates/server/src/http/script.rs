@@ -1,14 +1,16 @@
 //! Runs statements for the console, in a session like any client's, with that user's rights.
 //!
 //! The answer is one JSON event a line, and its last is `end` or `error`. A visitor who goes away
-//! cancels the statement. Only the first rows of an answer are sent, and its query is then stopped.
+//! cancels the script, but learns its outcome only by asking for the [`cancel`] and reading on. Only
+//! the first rows of an answer are sent, and its query is then stopped.
+
+mod report;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{FromRequest, Request, State};
-use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use pivotwell_protocol::{Error, Result, SqlState};
@@ -16,8 +18,9 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
-use super::problem::{Problem, Reply};
-use super::visitor::Visitor;
+use self::report::Report;
+use super::problem::Reply;
+use super::visitor::UnprovenVisitor;
 use super::{Connection, MAX_SCRIPT_BYTES, Site};
 use pivotwell_coordinator::memory::{Held, Meter};
 use pivotwell_coordinator::pg_types::{as_text, postgres_type};
@@ -26,6 +29,8 @@ use pivotwell_coordinator::session::{Answer, Interrupt, Outcome, SMALL_MESSAGE_B
 const MAX_ROWS: u64 = 100_000;
 const MAX_BYTES: usize = 32 << 20;
 const ROWS_AN_EVENT: u64 = 256;
+/// The header of an answer that has the body for a [`cancel`].
+const CANCEL_KEY: &str = "pivotwell-cancel-key";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -61,7 +66,7 @@ struct Events {
 
 pub async fn run(
     State(site): State<Site>,
-    Visitor(identity): Visitor,
+    UnprovenVisitor(identity): UnprovenVisitor,
     Extension(Connection { scripts, .. }): Extension<Connection>,
     request: Request,
 ) -> Reply<Response> {
@@ -79,20 +84,20 @@ pub async fn run(
         Err(rejection) => return Ok(rejection.into_response()),
     };
     let running = scripts.token();
+    let key = json!([session.activity().pid, session.activity().secret]).to_string();
     let (lines, mut unsent) = mpsc::channel(2);
     tokio::spawn(async move {
         let (interrupt, meter) = (session.interrupt().clone(), session.meter().clone());
         let events = Events { lines, interrupt, meter };
+        let mut report = Report::default();
         let outcome = tokio::select! {
-            outcome = execute(&mut session, &script, &events) => outcome,
+            outcome = execute(&mut session, &script, &events, &mut report) => outcome,
             never = events.close_when_unread() => match never {},
         };
         session.close().await;
-        let last = match outcome {
-            Ok(()) => json!({ "event": "end" }),
-            Err(error) => json!({ "event": "error", "problem": Problem::from(error) }),
-        };
-        let _ = events.lines.send(last.into()).await;
+        for event in report.end(outcome) {
+            let _ = events.lines.send(event.into()).await;
+        }
         drop((seat, room, running));
     });
     let body = futures::stream::poll_fn(move |cx| {
@@ -100,16 +105,34 @@ pub async fn run(
             .poll_recv(cx)
             .map(|line| line.map(|line| Ok::<_, Infallible>(Bytes::from_owner(line))))
     });
-    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(body)).into_response())
+    let headers = [("content-type", "application/x-ndjson"), (CANCEL_KEY, &key)];
+    Ok((headers, Body::from_stream(body)).into_response())
 }
 
-async fn execute(session: &mut Session, script: &Script, events: &Events) -> Result<()> {
+/// Ends a script at any coordinator. Its own answer says how far it had come.
+pub async fn cancel(
+    State(site): State<Site>,
+    _: UnprovenVisitor,
+    Json((pid, secret)): Json<(i32, i32)>,
+) {
+    site.engine.sessions.cancel_for_good(pid, secret);
+}
+
+async fn execute(
+    session: &mut Session,
+    script: &Script,
+    events: &Events,
+    report: &mut Report,
+) -> Result<()> {
     session.begin_statement();
     let statements = session.parse(&script.sql).await?;
     for (number, statement) in (1..).zip(&statements) {
         let is_last = number == statements.len();
         session.begin_statement();
-        let (tag, truncated) = match session.execute(statement, Vec::new(), is_last).await? {
+        report.send(events).await?;
+        let outcome = session.execute(statement, Vec::new(), is_last).await?;
+        let mut has_saved = session.take_effects();
+        let (tag, truncated) = match outcome {
             Outcome::Done(done) => match done.notice {
                 Some(notice) => (format!("{} ({})", done.tag, notice.message), false),
                 None => (done.tag, false),
@@ -120,16 +143,16 @@ async fn execute(session: &mut Session, script: &Script, events: &Events) -> Res
                     Ok(_) => answer.close().await,
                     Err(error) => answer.fail(error).await,
                 }
-                sent?
+                sent.map_err(|error| if has_saved { error.after_effect() } else { error })?
             }
         };
         if is_last {
             session.conclude().await?;
+            has_saved |= session.take_effects();
         }
-        let sent =
-            events.send(json!({ "event": "done", "tag": tag, "truncated": truncated })).await;
-        // What has committed is not called a failure.
-        sent.or_else(|error| if is_last { Ok(()) } else { Err(error) })?;
+        let edits = session.tables().catalog().savepoint();
+        report.note_done(&tag, truncated, statement.makes_changes().then_some(edits));
+        report.note_transaction(edits, has_saved);
         session.end_statement();
     }
     if session.has_uncommitted_changes() {

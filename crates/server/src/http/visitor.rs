@@ -19,7 +19,12 @@ const COOKIE_NAME: &str = "pivotwell";
 /// The name under which the console works until a user is created.
 const NOBODY: &str = "console";
 
+/// As a catalog knows them that is proven current.
 pub struct Visitor(pub Identity);
+
+/// As the catalog knows them, though it may be stale. It is for the routes that an administrator needs
+/// to mend that, which must show nothing else of the catalog without a proof of their own.
+pub struct UnprovenVisitor(pub Identity);
 
 #[derive(Deserialize)]
 pub struct Credentials {
@@ -28,6 +33,17 @@ pub struct Credentials {
 }
 
 impl FromRequestParts<Site> for Visitor {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, site: &Site) -> Reply<Self> {
+        // A stranger is not kept waiting, and a recovery during the wait may change the users.
+        UnprovenVisitor::from_request_parts(request, site).await?;
+        site.engine.storage.await_proof().await?;
+        Ok(Self(UnprovenVisitor::from_request_parts(request, site).await?.0))
+    }
+}
+
+impl FromRequestParts<Site> for UnprovenVisitor {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, site: &Site) -> Reply<Self> {
@@ -41,8 +57,8 @@ impl FromRequestParts<Site> for Visitor {
                 logins.redeem(connection.peer, token(&request.headers).unwrap_or_default()).await?
             }
         };
-        if !identity.admin {
-            site.engine.storage.await_catalog().await?;
+        if !identity.admin && !site.engine.storage.believes_catalog() {
+            site.engine.storage.await_proof().await?;
         }
         connection.known.store(true, Ordering::Relaxed);
         Ok(Self(identity))
@@ -71,7 +87,7 @@ pub async fn log_out(
     headers: HeaderMap,
 ) -> Reply<impl IntoResponse> {
     // It is a commit. An old catalog that had one of its own could no longer be recovered.
-    site.engine.storage.await_catalog().await?;
+    site.engine.storage.await_proof().await?;
     site.engine.logins.log_out(peer, token(&headers).unwrap_or_default()).await?;
     site.engine.storage.confirm_changes().await?;
     Ok(cookie("", "; Max-Age=0"))

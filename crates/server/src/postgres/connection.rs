@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 
 use super::extended::{Portal, Prepared};
 use super::types::{Format, row_description};
-use super::wire::{Outbox, Received, error_response, violation};
+use super::wire::{Outbox, Received, client_gone, error_response, violation};
 use pivotwell_coordinator::session::{Outcome, Session};
 
 /// How long an `Execute` waits to see whether a `Sync` follows. Drivers send both at once.
@@ -28,12 +28,14 @@ pub struct Connection {
     reported: HashMap<&'static str, String>,
     /// After an error, the extended protocol ignores all messages up to the next `Sync`.
     skipping: bool,
+    /// A message has failed because the connection is ending.
+    is_cut_short: bool,
 }
 
 impl Connection {
     pub fn new(session: Session, outbox: Outbox) -> Self {
         let (prepared, portals, reported) = Default::default();
-        Self { session, outbox, prepared, portals, reported, skipping: false }
+        Self { session, outbox, prepared, portals, reported, skipping: false, is_cut_short: false }
     }
 
     pub async fn serve(mut self, mut messages: mpsc::Receiver<Received>) {
@@ -58,13 +60,20 @@ impl Connection {
                 matches!(next, Some((PgWireFrontendMessage::Sync(_), ..))),
             )
             .await;
+            // The error was not sent, so any later answer would be taken for this message's.
+            if self.is_cut_short {
+                break;
+            }
             if self.outbox.is_full() {
                 let _ = self.outbox.flush().await;
             }
         }
         self.close_portals().await;
         self.session.close().await;
-        if let Some(mut reason) = self.session.interrupt().closed() {
+        // Some drivers read on after their goodbye, and an error then ends their program.
+        if let Some(mut reason) =
+            self.session.interrupt().closed().filter(|it| *it != client_gone())
+        {
             // The client will take this for the outcome of all that it sent since it was last ready.
             if self.session.take_effects() {
                 reason.state = SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
@@ -72,8 +81,8 @@ impl Connection {
                     reason.with_detail("A statement that was sent before may have taken effect.");
             }
             self.outbox.push(error_response("FATAL", &reason));
-            let _ = self.outbox.flush().await;
         }
+        let _ = self.outbox.close().await;
     }
 
     /// It `is_last` if a `Sync` is known to follow.
@@ -96,7 +105,12 @@ impl Connection {
             Describe(describe) => self.describe(describe).await,
             Execute(execute) => self.execute(execute, is_last).await,
             Close(close) => self.close(close).await,
-            _ => Err(violation("unexpected message")),
+            // Nobody knows what answer the client expects.
+            _ => {
+                let error = violation("unexpected message");
+                self.session.interrupt().close(error.clone());
+                Err(error)
+            }
         };
         if let Err(error) = handled {
             self.report(&error).await;
@@ -109,7 +123,8 @@ impl Connection {
     async fn report(&mut self, error: &Error) {
         self.skipping = true;
         self.session.fail().await;
-        if self.session.interrupt().closed().is_none() {
+        self.is_cut_short = self.session.interrupt().closed().is_some();
+        if !self.is_cut_short {
             self.outbox.push(error_response("ERROR", error));
             let _ = self.outbox.flush().await;
         }
@@ -120,7 +135,7 @@ impl Connection {
         if let Err(error) = self.session.conclude().await {
             self.report(&error).await;
         }
-        let failed = std::mem::take(&mut self.skipping);
+        self.skipping = false;
         self.session.end_statement();
         let status = if self.session.has_failed() {
             TransactionStatus::Error
@@ -130,7 +145,7 @@ impl Connection {
             self.close_portals().await;
             TransactionStatus::Idle
         };
-        if failed && self.session.interrupt().closed().is_some() {
+        if self.is_cut_short {
             return;
         }
         self.session.take_effects();

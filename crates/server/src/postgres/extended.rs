@@ -82,7 +82,9 @@ enum PortalState {
     Empty,
     Bound(Statement, Vec<Parameter>),
     Open(Answer),
+    /// It has run, and its tag is still to be sent.
     Done(String),
+    Spent,
 }
 
 impl Connection {
@@ -143,9 +145,9 @@ impl Connection {
                 }
             }
         }
-        let mut values: Vec<Parameter> = (types.iter().zip(formats).zip(&bind.parameters))
-            .map(|((of, format), bytes)| parameters::decode(of, format, bytes.as_deref()))
-            .collect::<Result<_>>()?;
+        let given = types.into_iter().zip(formats).zip(bind.parameters);
+        let given = given.map(|((of, format), bytes)| (of, format, bytes)).collect();
+        let mut values = parameters::decode_all(&self.session, given).await?;
         keep_open(&mut values, &are_settled);
         let statement = prepared.statement.clone();
         statement.iter().try_for_each(|statement| self.session.check_usable(Some(statement)))?;
@@ -174,7 +176,7 @@ impl Connection {
     pub(super) async fn describe(&mut self, describe: Describe) -> Result<()> {
         let name = describe.name.unwrap_or_default();
         self.session.begin_statement();
-        if describe.target_type == TARGET_TYPE_BYTE_STATEMENT {
+        if is_statement(describe.target_type)? {
             let statement = self.prepared.get(&name).and_then(|it| it.statement.as_ref());
             self.lend_portal(statement.and_then(Statement::cursor).map(String::from)).await?;
             let described = self.describe_statement(&name).await;
@@ -182,6 +184,14 @@ impl Connection {
             return described;
         }
         let mut portal = self.take_portal(&name)?;
+        if let PortalState::Bound(fetch, _) = &portal.state
+            && fetch.has_rows()
+            && fetch.cursor().is_some()
+        {
+            let described = self.describe_fetch(fetch, &portal.format_codes).await;
+            self.put_portal(name, portal);
+            return described;
+        }
         // Planning it now, for good, saves planning it once to describe it and again to run it.
         if matches!(&portal.state, PortalState::Bound(statement, _) if statement.has_rows()) {
             self.open(&mut portal, false).await?;
@@ -198,6 +208,26 @@ impl Connection {
         described
     }
 
+    /// By the columns of its cursor, since to open its portal would move that.
+    async fn describe_fetch(&mut self, fetch: &Statement, format_codes: &[i16]) -> Result<()> {
+        self.lend_portal(fetch.cursor().map(String::from)).await?;
+        let columns = describe(&self.session, fetch, &mut [], &mut []).await;
+        self.session.lend(None);
+        self.describe_columns(columns?, format_codes)
+    }
+
+    fn describe_columns(
+        &mut self,
+        columns: Option<Arc<Schema>>,
+        format_codes: &[i16],
+    ) -> Result<()> {
+        match columns {
+            Some(columns) => self.describe_rows(&columns, format_codes)?,
+            None => self.outbox.push(NoData::new()),
+        }
+        Ok(())
+    }
+
     async fn describe_statement(&mut self, name: &str) -> Result<()> {
         let prepared = self.prepared.get_mut(name).ok_or_else(|| no_statement(name))?;
         let columns = match &prepared.statement {
@@ -212,11 +242,7 @@ impl Connection {
         }
         let oids = prepared.parameters.iter().map(Type::oid).collect();
         self.outbox.push(ParameterDescription::new(oids));
-        match columns {
-            Some(columns) => self.describe_rows(&columns, &[])?,
-            None => self.outbox.push(NoData::new()),
-        }
-        Ok(())
+        self.describe_columns(columns, &[])
     }
 
     fn describe_rows(&mut self, schema: &Schema, format_codes: &[i16]) -> Result<()> {
@@ -239,7 +265,15 @@ impl Connection {
             PortalState::Empty | PortalState::Bound(..) => {
                 self.outbox.push(EmptyQueryResponse::new());
             }
-            PortalState::Done(tag) => self.outbox.push(CommandComplete::new(tag.clone())),
+            PortalState::Done(tag) => {
+                self.outbox.push(CommandComplete::new(std::mem::take(tag)));
+                portal.state = PortalState::Spent;
+            }
+            PortalState::Spent => {
+                self.session.check_usable(None)?;
+                let message = format!("portal \"{name}\" cannot be run");
+                return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message));
+            }
             PortalState::Open(answer) => {
                 let formats = Format::expand(&portal.format_codes, answer.schema().fields().len())?;
                 let sent = self.send_rows(answer, &formats, most.unwrap_or(u64::MAX)).await?;
@@ -298,7 +332,7 @@ impl Connection {
 
     pub(super) async fn close(&mut self, close: Close) -> Result<()> {
         let name = close.name.unwrap_or_default();
-        if close.target_type == TARGET_TYPE_BYTE_STATEMENT {
+        if is_statement(close.target_type)? {
             self.prepared.remove(&name);
         } else {
             self.close_portal(&name).await;
@@ -352,6 +386,15 @@ impl Connection {
         if self.session.fetch(&name, 0).is_err() {
             self.portals.insert(name, portal);
         }
+    }
+}
+
+/// Whether a `Describe` or a `Close` is for a statement, and not for a portal.
+fn is_statement(target: u8) -> Result<bool> {
+    match target {
+        TARGET_TYPE_BYTE_STATEMENT => Ok(true),
+        TARGET_TYPE_BYTE_PORTAL => Ok(false),
+        _ => Err(violation(format!("invalid message subtype {target}"))),
     }
 }
 

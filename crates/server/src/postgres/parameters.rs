@@ -1,33 +1,80 @@
 //! Reads the values of a `Bind` message, in either format.
 
-use bytes::Buf;
+use std::cell::RefCell;
+
+use bytes::{Buf, Bytes};
 use pgwire::api::Type;
 use pivotwell_calendar::{Zone, is_infinite, print};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::types::{
-    EPOCH_DAYS, Format, MICROS_PER_DAY, array_element, declared_parameter, type_size,
+    EPOCH_DAYS, Format, MICROS_PER_DAY, array_element, check_bindable, declared_parameter,
+    type_size,
 };
-use super::wire::check_text;
+use super::wire::{SMALL_MESSAGE_BYTES, check_text};
 use super::{numeric, text};
-use pivotwell_coordinator::session::{Parameter, Value};
+use pivotwell_coordinator::blocking::blocking;
+use pivotwell_coordinator::session::{GrowingCharge, Parameter, Session, Value};
 
-pub fn decode(postgres: &Type, format: Format, bytes: Option<&[u8]>) -> Result<Parameter> {
+/// A few bytes can stand for a long value. So each value is charged to the user as it is made, and
+/// only small ones are made on a thread that serves sockets.
+pub async fn decode_all(
+    session: &Session,
+    given: Vec<(Type, Format, Option<Bytes>)>,
+) -> Result<Vec<Parameter>> {
+    let size: usize = given.iter().flat_map(|it| &it.2).map(Bytes::len).sum();
+    let (meter, new_charge) = (session.meter().clone(), session.charge_parameters());
+    let decode_all = move || {
+        let room = Room(RefCell::new(Ok(new_charge())));
+        let each = given.iter().map(|(of, format, it)| decode(of, *format, it.as_deref(), &room));
+        each.collect()
+    };
+    let decoded = match (size <= SMALL_MESSAGE_BYTES).then(|| meter.convert_if_small(&decode_all)) {
+        Some(Some(decoded)) => decoded,
+        _ => blocking(move || meter.convert(decode_all)).await,
+    };
+    Ok(decoded?.0)
+}
+
+/// The charge for one message's values, or why it could not grow.
+struct Room(RefCell<Result<GrowingCharge>>);
+
+impl Room {
+    /// The items of a list have been admitted before it.
+    fn admit(&self, value: Option<Value>) -> Option<Value> {
+        self.take(match value.as_ref()? {
+            Value::List(_) => size_of::<Value>(),
+            other => other.bytes(),
+        })?;
+        value
+    }
+
+    fn take(&self, bytes: usize) -> Option<()> {
+        let mut charge = self.0.borrow_mut();
+        charge.as_mut().ok()?.grow(bytes).map_err(|refusal| *charge = Err(refusal)).ok()
+    }
+}
+
+fn decode(postgres: &Type, format: Format, bytes: Option<&[u8]>, room: &Room) -> Result<Parameter> {
+    bytes.map_or(Ok(()), |_| check_bindable(postgres))?;
     // Its elements take many times the memory of their text, and are planned as if written out.
     if array_element(postgres).is_some() {
         pivotwell_dialect::check_length(bytes.map_or(0, <[u8]>::len))?;
     }
-    let is_text = [Type::TEXT, Type::VARCHAR, Type::BPCHAR, Type::NAME].contains(postgres);
+    let is_text =
+        [Type::TEXT, Type::VARCHAR, Type::BPCHAR, Type::NAME, Type::CHAR].contains(postgres);
     if format == Format::Text || is_text {
         bytes.map_or(Ok(()), check_text)?;
     }
     let value = match (bytes, format) {
         (None, _) => Some(Value::Null),
-        (Some(bytes), Format::Binary) => from_binary(postgres, bytes),
+        (Some(bytes), Format::Binary) => from_binary(postgres, bytes, room),
         (Some(bytes), Format::Text) => {
-            std::str::from_utf8(bytes).ok().and_then(|text| from_text(postgres, text))
+            std::str::from_utf8(bytes).ok().and_then(|text| from_text(postgres, text, room))
         }
     };
+    let value = room.admit(value);
+    room.0.borrow().as_ref().map_err(Error::clone)?;
     let value = value.ok_or_else(|| {
         let message = format!("a parameter is not a valid value of type {postgres}");
         Error::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
@@ -35,9 +82,15 @@ pub fn decode(postgres: &Type, format: Format, bytes: Option<&[u8]>) -> Result<P
     Ok(Parameter { value, ..declared_parameter(postgres) })
 }
 
-fn from_text(postgres: &Type, text: &str) -> Option<Value> {
+fn from_text(postgres: &Type, text: &str, room: &Room) -> Option<Value> {
     if let Some(element) = array_element(postgres) {
-        return Value::parse_list(text, |text| from_text(&element, text));
+        // Its text is short, and no item is longer than its text.
+        let Value::List(items) = Value::parse_list(text, |it| from_text(&element, it, room))?
+        else {
+            return None;
+        };
+        room.take(items.iter().map(Value::bytes).sum())?;
+        return Some(Value::List(items));
     }
     match *postgres {
         Type::BYTEA => pivotwell_dialect::read_bytea(text).map(Value::Bytes),
@@ -45,15 +98,15 @@ fn from_text(postgres: &Type, text: &str) -> Option<Value> {
     }
 }
 
-fn from_binary(postgres: &Type, mut bytes: &[u8]) -> Option<Value> {
+fn from_binary(postgres: &Type, mut bytes: &[u8], room: &Room) -> Option<Value> {
     if let Some(element) = array_element(postgres) {
-        return list_from_binary(&element, bytes);
+        return list_from_binary(&element, bytes, room);
     }
     let mut out = Vec::new();
     match *postgres {
         Type::BYTEA => return Some(Value::Bytes(bytes.into())),
         Type::NUMERIC => return numeric::decode(bytes).map(Value::Text),
-        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::JSON => {
+        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR | Type::JSON => {
             out.extend_from_slice(std::mem::take(&mut bytes));
         }
         Type::JSONB => out.extend_from_slice(std::mem::take(&mut bytes).strip_prefix(&[1])?),
@@ -102,7 +155,7 @@ fn infinity(postgres: &Type, bytes: &[u8]) -> Option<&'static str> {
     }
 }
 
-fn list_from_binary(element: &Type, mut bytes: &[u8]) -> Option<Value> {
+fn list_from_binary(element: &Type, mut bytes: &[u8], room: &Room) -> Option<Value> {
     let mut word = || usize::try_from(bytes.try_get_i32().ok()?).ok();
     let (dimensions, _has_nulls, _element_type) = (word()?, word()?, word()?);
     if dimensions > pivotwell_dialect::MOST_DIMENSIONS {
@@ -113,19 +166,24 @@ fn list_from_binary(element: &Type, mut bytes: &[u8]) -> Option<Value> {
     let extents: Vec<_> = (0..dimensions).map(extent).collect::<Option<_>>()?;
     let list = match extents.is_empty() || extents.contains(&0) {
         true => Value::List(Vec::new()),
-        false => items_from_binary(element, &extents, &mut bytes)?,
+        false => items_from_binary(element, &extents, &mut bytes, room)?,
     };
     bytes.is_empty().then_some(list)
 }
 
 /// One element, if there are no `extents` left.
-fn items_from_binary(element: &Type, extents: &[usize], bytes: &mut &[u8]) -> Option<Value> {
+fn items_from_binary(
+    element: &Type,
+    extents: &[usize],
+    bytes: &mut &[u8],
+    room: &Room,
+) -> Option<Value> {
     let Some((count, inner)) = extents.split_first() else {
         return match usize::try_from(bytes.try_get_i32().ok()?) {
-            Ok(length) => from_binary(element, bytes.split_off(..length)?),
+            Ok(length) => from_binary(element, bytes.split_off(..length)?, room),
             Err(_) => Some(Value::Null),
         };
     };
-    let items = (0..*count).map(|_| items_from_binary(element, inner, bytes));
+    let items = (0..*count).map(|_| room.admit(items_from_binary(element, inner, bytes, room)));
     items.collect::<Option<_>>().map(Value::List)
 }

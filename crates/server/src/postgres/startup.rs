@@ -76,7 +76,8 @@ pub async fn greet(caller: Caller, engine: &Arc<Engine>) -> Option<Arrival> {
                         (true, true) => drop(socket.write_u8(relay::RECEIPT).await),
                         _ => {}
                     }
-                    Ok(())
+                    // Over TLS, libpq takes any other end for a failure.
+                    socket.shutdown().await.map_err(|_| client_gone())
                 };
                 let _ = stranger.in_time(answering).await;
                 return None;
@@ -107,7 +108,8 @@ pub async fn greet(caller: Caller, engine: &Arc<Engine>) -> Option<Arrival> {
     };
     let admitted: Result<_> = admitting.await;
     match admitted {
-        Ok((_seat, session)) => {
+        Ok((_seat, mut session)) => {
+            session.copies_out = true;
             let activity = session.activity();
             outbox.push(Authentication::Ok);
             outbox.push(BackendKeyData::new(activity.pid, SecretKey::I32(activity.secret)));

@@ -3,6 +3,7 @@
 use bytes::{Buf, BytesMut};
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage};
+pub use pivotwell_coordinator::pg_types::check_text;
 use pivotwell_protocol::{Error, Result, SqlState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::OwnedSemaphorePermit;
@@ -117,15 +118,6 @@ fn check_strings(kind: u8, body: &[u8]) -> Result<()> {
         _ => 0,
     };
     body.split(|byte| *byte == 0).take(count).try_for_each(check_text)
-}
-
-/// Nothing is read in place of bytes that are no text.
-pub fn check_text(bytes: &[u8]) -> Result<()> {
-    let unreadable = str::from_utf8(bytes).err().map(|error| bytes[error.valid_up_to()]);
-    unreadable.or(bytes.contains(&0).then_some(0)).map_or(Ok(()), |byte| {
-        let message = format!("invalid byte sequence for encoding \"UTF8\": {byte:#04x}");
-        Err(Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message))
-    })
 }
 
 pub fn violation(message: impl Into<String>) -> Error {

@@ -1,6 +1,7 @@
 //! Single races, told one step at a time to the real scheduler.
 
 mod losses;
+mod suspicions;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +27,7 @@ struct Story {
     now: Duration,
     running: Vec<(WorkerId, Task)>,
     released: Vec<AttemptId>,
+    cancelled: Vec<AttemptId>,
     sought: Vec<FileId>,
     pivots: Vec<PivotKind>,
     outcome: Option<Result<(), SqlState>>,
@@ -94,6 +96,7 @@ impl Story {
             now: Duration::ZERO,
             running,
             released,
+            cancelled: Vec::new(),
             sought: Vec::new(),
             pivots,
             outcome,
@@ -123,6 +126,9 @@ impl Story {
                 }
                 Action::Collect { query, attempt, .. } => {
                     self.step(Event::Collected { query, attempt, outcome: Ok(()) })
+                }
+                Action::Send { order: Order::Cancel { attempt, .. }, .. } => {
+                    self.cancelled.push(attempt)
                 }
                 Action::Locate { files, .. } => self.sought.extend(files),
                 Action::Release { attempt, .. } => self.released.push(attempt),
@@ -203,6 +209,26 @@ fn a_worker_that_wakes_after_a_pivot_cannot_add_rows() {
 
     story.finish(sleeper, &late);
     assert_eq!(story.released, [kept.attempt]);
+}
+
+#[test]
+fn n31_the_spill_of_an_attempt_that_a_pivot_dismissed_is_logged_once() {
+    use pivotwell_protocol::{AttemptUsage, Usage};
+
+    let [first, second, third] = WORKERS;
+    let mut story = Story::in_mid_probe();
+    let (refused, dismissed) = (story.take(first), [second, third].map(|it| (it, story.take(it))));
+    let join = refused.fragment.joins().next().unwrap().id;
+    let refusal = Failure::Refused { join, needed: Bytes(1), available: Bytes(0) };
+    story.end(first, &refused, Err(refusal));
+    for (worker, Task { attempt, stage, .. }) in dismissed {
+        let used = AttemptUsage { spilled_joins: vec![(join, Bytes(9))], ..Default::default() };
+        let usage = Usage { attempts: vec![(attempt, stage, used)], ..Usage::default() }.into();
+        let outcome = Err(Failure::Cancelled);
+        let report = Report::Ended { query: QUERY, attempt, outcome, usage };
+        story.step(Event::Reported { worker, report });
+        assert_eq!(story.pivots, [PivotKind::BroadcastToShuffle, PivotKind::Spill]);
+    }
 }
 
 #[test]

@@ -135,6 +135,7 @@ fn store(rows: u64, workers: u32, random: &mut Random) -> Vec<ListedFile> {
 fn counted_star(tables: &[(&[ListedFile], f64)]) -> Query {
     let listed = tables.iter().map(|&(files, _)| Table {
         name: "table".into(),
+        sorted_by: None,
         catalog_rows: files.iter().flat_map(|file| &file.row_groups).map(|group| group.0).sum(),
         files: files.to_vec(),
     });

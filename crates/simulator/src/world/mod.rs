@@ -3,6 +3,7 @@
 mod coordinator;
 mod network;
 mod node;
+mod stalls;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,6 +18,8 @@ use pivotwell_protocol::{
 use pivotwell_scheduler::{Action, Event};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use stalls::OpenReads;
+pub use stalls::Stalls;
 
 use crate::Random;
 use crate::checker::{Coverage, Verdict, Witness};
@@ -26,9 +29,10 @@ use crate::queries::{Builder, Case};
 const TICK: Duration = Duration::from_millis(100);
 const CLOSE_TOGETHER: Duration = Duration::from_millis(1);
 /// Every fault is over long before this.
-const HANG: Duration = Duration::from_secs(1200);
+pub const HANG: Duration = Duration::from_secs(1200);
 const MEMORY: Bytes = Bytes::mib(4096);
 
+#[derive(Clone)]
 pub struct Scenario {
     pub workers: usize,
     pub slots: u32,
@@ -46,6 +50,10 @@ pub struct Scenario {
     pub poison: Option<Poison>,
     /// The longest that a task takes on a healthy worker, in milliseconds.
     pub longest_task: u64,
+    /// Beside the faults, and sparing no worker.
+    pub stalls: Option<Stalls>,
+    /// Every query must have ended by then.
+    pub deadline: Duration,
 }
 
 impl Scenario {
@@ -66,6 +74,8 @@ impl Scenario {
             strike: Strike::random,
             poison: None,
             longest_task: *[5, 50, 400].choose(random).unwrap_or(&5),
+            stalls: None,
+            deadline: HANG,
         }
     }
 }
@@ -108,6 +118,9 @@ enum Happening {
         at: usize,
     },
     StartCoordinator,
+    Stall {
+        turn: usize,
+    },
     Join {
         node: usize,
         at: usize,
@@ -166,6 +179,9 @@ pub struct World {
     strike: fn(&mut Random) -> Strike,
     poison: Option<Poison>,
     longest_task: u64,
+    stalls: Option<Stalls>,
+    reads: OpenReads,
+    deadline: Duration,
     coverage: Coverage,
 }
 
@@ -173,7 +189,7 @@ impl World {
     pub fn new(scenario: Scenario, random: Random) -> Self {
         let Scenario { workers, slots, faults, troubles, strike, poison, longest_task, .. } =
             scenario;
-        let Scenario { cases, failovers, checkpoints, .. } = scenario;
+        let Scenario { cases, failovers, checkpoints, stalls, deadline, .. } = scenario;
         let mut world = Self {
             fate: Random::seed_from_u64(random.clone().random()),
             random,
@@ -196,10 +212,16 @@ impl World {
             poison,
             faults_left: if workers > 1 { faults } else { 0 },
             longest_task,
+            stalls,
+            reads: OpenReads::default(),
+            deadline,
             coverage: Coverage::default(),
         };
         (0..=usize::from(world.recoverable)).for_each(|_| world.start_coordinator());
         (0..workers).for_each(|node| world.connect(node));
+        if let Some(Stalls { every, .. }) = stalls {
+            world.at(every, Happening::Stall { turn: 0 });
+        }
         let capacity = Capacity {
             workers: workers as u32,
             slots: workers as u32 * slots,
@@ -226,11 +248,17 @@ impl World {
         Ok(self.coverage)
     }
 
+    /// How long it takes until every query has ended.
+    pub fn time(mut self) -> Result<Duration, String> {
+        self.play()?;
+        Ok(self.now)
+    }
+
     /// Plays until every query has ended, and returns the pivots of each join.
     pub fn play(&mut self) -> Result<Vec<Vec<PivotKind>>, String> {
         while self.witnesses.iter().any(|witness| !witness.ended) {
             let ((now, _), happening) = self.agenda.pop_first().ok_or("the clock stopped")?;
-            if now > HANG {
+            if now > self.deadline {
                 return Err("a query hangs".into());
             }
             self.now = now;
@@ -286,6 +314,7 @@ impl World {
                 return backlog.into_iter().flatten().try_for_each(|it| self.happen(it));
             }
             Happening::StartCoordinator => self.start_coordinator(),
+            Happening::Stall { turn } => self.stall(turn),
             Happening::Join { node, at } => self.join(node, at),
             Happening::Order { worker, order } => self.obey(worker, order),
             Happening::Finish { worker, query, attempt } => self.finish(worker, query, attempt),
@@ -308,6 +337,11 @@ impl World {
         exchange: ExchangeId,
     ) {
         let query = term.query;
+        let stall_ends = self.end_of_stall(holder.parse().unwrap_or_default());
+        if let Some(end) = stall_ends.filter(|&end| end < self.now + node::READ_DEADLINE) {
+            let holder = holder.to_owned();
+            return self.at(end, Happening::Collect { at, term, attempt, exchange, holder });
+        }
         let stored = self.fetch(None, holder, (query, attempt, exchange));
         let delay = if stored.is_ok() { self.soon() } else { self.now + node::READ_DEADLINE };
         let collected = &mut self.coordinators[at].collected;

@@ -12,7 +12,8 @@ use pivotwell_protocol::{
 use pivotwell_scheduler::Event;
 use rand::{RngExt, SeedableRng};
 
-use super::{Happening, MEMORY, World};
+use super::stalls::Sources;
+use super::{Happening, MEMORY, TICK, World};
 use crate::Random;
 use crate::execute::{Execution, Stored};
 use crate::faults::{Fault, Strike};
@@ -24,7 +25,7 @@ const TIME_TO_FIND_A_DETOUR: Duration = Duration::from_millis(500);
 const TIME_OF_A_SLOW_REPLY: Duration = Duration::from_secs(1);
 const HEARTBEAT: Duration = Duration::from_millis(200);
 
-type OutputKey = (QueryId, AttemptId, ExchangeId);
+pub type OutputKey = (QueryId, AttemptId, ExchangeId);
 type Outcome = Result<(Finished, Vec<Stored>), Failure>;
 
 #[derive(Default)]
@@ -80,6 +81,12 @@ impl Node {
         self.up && now >= self.paused_until
     }
 
+    /// Whether its later tasks have been told of another output in the place of this one.
+    pub fn knows_replacement_of(&self, (query, attempt, exchange): OutputKey) -> bool {
+        let whole = self.manifests.get(&(query, exchange)).filter(|it| it.only.is_none());
+        whole.is_some_and(|it| it.outputs.iter().all(|output| output.attempt != attempt))
+    }
+
     pub fn new(slots: u32) -> Self {
         Self { slots, ..Self::default() }
     }
@@ -90,6 +97,16 @@ impl World {
     fn alive(&self, worker: WorkerId) -> Option<usize> {
         let (node, _) = self.incarnations[worker.index()];
         self.nodes[node].streams.contains_key(&worker).then_some(node)
+    }
+
+    /// If `node` is paused in a world whose readers wait for that to end.
+    pub(super) fn end_of_stall(&self, node: usize) -> Option<Duration> {
+        let Node { up, paused_until, .. } = self.nodes[node];
+        (self.stalls.is_some() && up && self.now < paused_until).then_some(paused_until)
+    }
+
+    pub(super) fn is_stalled(&self, node: usize) -> bool {
+        self.end_of_stall(node).is_some()
     }
 
     /// Starts the process.
@@ -246,6 +263,9 @@ impl World {
                     None => {}
                 }
             }
+            Order::Discard { query, attempt, exchange } if state.is_open(query, worker) => {
+                state.outputs.remove(&(query, attempt, exchange));
+            }
             Order::Close { query } if state.is_open(query, worker) => {
                 state.outputs.retain(|key, _| key.0 != query)
             }
@@ -263,6 +283,9 @@ impl World {
                 state.detours = workers.iter().filter_map(|it| it.parse().ok()).collect();
             }
             Order::Probe(peer) => state.doubted.extend(peer.parse::<usize>()),
+            Order::Await(holder) => {
+                self.reads.await_holder(worker, holder.parse().unwrap_or_default())
+            }
             Order::Leave { query } if state.is_open(query, worker) => state.stop_attempts(query),
             _ => {}
         }
@@ -302,7 +325,7 @@ impl World {
             .fragment
             .joins()
             .find(|join| join.build.broadcast.is_some() && self.now < self.nodes[node].full_until);
-        let mut holders = BTreeSet::new();
+        let mut sources = Sources::new();
         let mut outcome = match refused {
             Some(join) => Err(Failure::Refused {
                 join: join.id,
@@ -311,7 +334,7 @@ impl World {
             }),
             None => {
                 let fetch = &mut |blocks: &Blocks| {
-                    self.fetch_blocks(node, task.query, blocks, &mut holders)
+                    self.fetch_blocks(node, task.query, blocks, &mut sources)
                 };
                 Execution {
                     case: &self.witnesses[task.query.index()].case,
@@ -325,8 +348,13 @@ impl World {
         if let Ok((finished, _)) = &outcome {
             self.witnesses[task.query.index()].note_work(task, &finished.counts);
         }
+        let holders =
+            sources.iter().map(|it| it.0).filter(|&it| it != node && !self.is_stalled(it));
         let (whole, broken): (BTreeSet<usize>, _) =
-            holders.iter().partition(|&&it| self.calls(Some(node), it));
+            holders.partition(|&it| self.calls(Some(node), it));
+        if self.stalls.is_some() && outcome.is_ok() {
+            self.reads.begin((worker, task.query, task.attempt), sources);
+        }
         for holder in whole {
             if self.now < self.nodes[holder].slow_until {
                 took += TIME_OF_A_SLOW_REPLY;
@@ -374,8 +402,16 @@ impl World {
 
     pub(super) fn finish(&mut self, worker: WorkerId, query: QueryId, attempt: AttemptId) {
         let Some(node) = self.alive(worker) else { return };
+        let reads = match self.nodes[node].running.get(&(query, attempt)) {
+            Some((_, Ok(_))) => self.end_reads(node, (worker, query, attempt)),
+            _ => Some(Ok(())),
+        };
+        let Some(reads) = reads else {
+            return self.at(self.now + TICK, Happening::Finish { worker, query, attempt });
+        };
         let state = &mut self.nodes[node];
         let Some((_, outcome)) = state.running.remove(&(query, attempt)) else { return };
+        let outcome = reads.and(outcome);
         let alone = state.alone.remove(&(query, attempt));
         if let Err(failure @ Failure::Fatal(_)) = outcome {
             self.witnesses[query.index()].fatal_retries += u32::from(alone);
@@ -430,15 +466,19 @@ impl World {
         reader: usize,
         query: QueryId,
         blocks: &Blocks,
-        called: &mut BTreeSet<usize>,
+        sources: &mut Sources,
     ) -> Result<Vec<Rc<Stored>>, Failure> {
         let manifest = &self.nodes[reader].manifests[&(query, blocks.exchange)];
         let outputs = manifest.locate(&blocks.outputs).expect("the manifest lists what is read");
         let held = outputs.iter().filter(|output| output.rows.0 > 0);
         held.map(|output| {
             let holder = &manifest.holders[output.holder as usize];
-            called.extend(holder.parse().ok().filter(|&it: &usize| it != reader));
-            self.fetch(Some(reader), holder, (query, output.attempt, blocks.exchange))
+            let (index, key) =
+                (holder.parse().unwrap_or_default(), (query, output.attempt, blocks.exchange));
+            sources.push((index, key));
+            // Whether it waits for long enough is decided at its end.
+            let later = self.nodes[index].outputs.get(&key).filter(|_| self.is_stalled(index));
+            later.cloned().map_or_else(|| self.fetch(Some(reader), holder, key), Ok)
         })
         .collect()
     }

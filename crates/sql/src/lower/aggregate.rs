@@ -4,6 +4,7 @@ use datafusion::common::Result;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{self as logical, Expr, GroupingSet, LogicalPlan};
 use itertools::Itertools;
+use pivotwell_dialect::effects::is_unordered_list;
 use pivotwell_planner::query::Relation;
 use pivotwell_protocol::{Aggregate, AggregateCall, ColumnId, GroupingSets, Value};
 
@@ -82,6 +83,7 @@ impl Lowering {
         let (call, input) = definitions.expr(expr)?;
         let physical = definitions.program.aggregate(call, &input)?.aggregate;
         let output = definitions.result_of(call, physical.field().data_type())?;
+        self.unordered_lists.extend(is_unordered_list(expr).then_some(output));
         let name = format!("partial {}", definitions.columns[output.index()].name);
         let states = physical.state_fields()?.into_iter().map(|state| {
             definitions.column(&name, state.data_type(), Profile::of_type(state.data_type()))

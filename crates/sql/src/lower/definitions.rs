@@ -187,7 +187,7 @@ impl Definitions {
             columns,
             selectivity: 1.0,
             confines: None,
-            volatile: effects::is_volatile(expr),
+            volatile: effects::is_volatile(expr, &schema),
             fallible: effects::is_fallible(expr, &schema)
                 || self.hides_rows && effects::can_ever_fail(expr, &schema)
                 || self.is_fenced && !is_leakproof(expr, &schema),

@@ -17,7 +17,7 @@ use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, TableScan, Valu
 use itertools::Itertools;
 use pivotwell_formats::scan::Rules;
 use pivotwell_planner::query::{self, ListedFile, Relation};
-use pivotwell_protocol::{Bytes, Rows, TableId};
+use pivotwell_protocol::{Bytes, Rows, SortKey, TableId};
 use pivotwell_runtime::batch::batch_of;
 use pivotwell_runtime::zones;
 use pivotwell_visit::TreeNode;
@@ -151,6 +151,7 @@ impl Lowering {
         let catalog_rows = pinned.catalog_statistics().rows;
         let listing = query::Table {
             name: name.clone(),
+            sorted_by: None,
             catalog_rows: if whole {
                 catalog_rows
             } else {
@@ -239,8 +240,14 @@ impl Lowering {
             row_groups: vec![(Rows(rows), size)],
             zones: Arc::default(),
         };
-        let listing =
-            query::Table { name: name.to_owned(), catalog_rows: Rows(rows), files: vec![file] };
+        let sorted_by = match (&table, &columns[..]) {
+            (Table::Series { step, .. }, &[column]) => {
+                Some(SortKey { column, descending: *step < 0, nulls_first: false })
+            }
+            _ => None,
+        };
+        let (name, files) = (name.to_owned(), vec![file]);
+        let listing = query::Table { name, catalog_rows: Rows(rows), files, sorted_by };
         let table = self.definitions.table(table, listing)?;
         let fields = columns.iter().copied().enumerate().collect();
         let relation = Relation::Scan { table, fields, filters: Vec::new(), selectivity: 1.0 };

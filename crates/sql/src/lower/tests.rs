@@ -215,6 +215,36 @@ async fn expressions_say_whether_they_can_fail_or_vary() {
 }
 
 #[tokio::test]
+async fn run5_an_order_that_cannot_show_leaves_a_query_repeatable() {
+    for (query, is_repeatable) in [
+        ("mode() WITHIN GROUP (ORDER BY city) FROM orders", true),
+        ("percentile_disc(0.5) WITHIN GROUP (ORDER BY id::float8) FROM orders GROUP BY city", true),
+        ("string_agg(DISTINCT city, ',') FROM orders GROUP BY customer", true),
+        ("array_agg(DISTINCT id), count(*) FROM orders GROUP BY city HAVING max(id) > 1", true),
+        ("array_agg(DISTINCT id), array_agg(DISTINCT city) FROM orders GROUP BY customer", true),
+        ("count(DISTINCT city), count(DISTINCT id), min(id::float8) FROM orders", true),
+        (
+            "* FROM orders JOIN (SELECT id, string_agg(DISTINCT city, ',') FROM orders GROUP BY id) s USING (id)",
+            true,
+        ),
+        ("string_agg(city, ',' ORDER BY customer) FROM orders", true),
+        ("city FROM orders INTERSECT ALL SELECT city FROM orders WHERE id > 1", true),
+        ("city, id FROM orders EXCEPT ALL SELECT city, 1 FROM orders", true),
+        ("mode() WITHIN GROUP (ORDER BY random()) FROM orders", false),
+        ("mode() WITHIN GROUP (ORDER BY city::numeric) FROM orders", false),
+        ("array_agg(DISTINCT random()) FROM orders", false),
+        ("array_agg(DISTINCT city::numeric) FROM orders", false),
+        ("array_agg(DISTINCT id), array_agg(id) FROM orders", false),
+        ("city::numeric FROM orders EXCEPT ALL SELECT 1", false),
+        ("city::float8 FROM orders EXCEPT ALL SELECT 0", false),
+        ("lag(random()) OVER (ORDER BY id) FROM (SELECT id FROM orders) ids", false),
+    ] {
+        let lowered = lowered(&format!("SELECT {query}")).await;
+        assert_eq!(lowered.query.is_repeatable(), is_repeatable, "{query}");
+    }
+}
+
+#[tokio::test]
 async fn a_with_query_that_can_vary_is_computed_once() {
     for varying in [
         "SELECT id, random() AS x FROM orders",

@@ -5,6 +5,7 @@
 use datafusion::common::{Result, internal_err};
 use datafusion::logical_expr::{self as logical, Expr, SortExpr};
 use itertools::Itertools;
+use pivotwell_dialect::effects::has_volatile_function;
 use pivotwell_planner::query::Relation;
 use pivotwell_protocol::{ColumnId, Value, Window};
 
@@ -56,6 +57,11 @@ impl Lowering {
                     windows.push((Window { partition, calls, top_n: None }, order))
                 }
             }
+        }
+        if let [(window, order)] = &windows[..]
+            && !plan.window_expr.iter().any(has_volatile_function)
+        {
+            self.note_equal_ties(window, order, &input.columns);
         }
         let relation = windows.into_iter().fold(input.with(keys.computed), |input, (window, _)| {
             Relation::Window { input: Box::new(input), window }

@@ -95,7 +95,7 @@ pub fn workers(rows: &[WorkerRow], shows_stored: bool) -> Result<RecordBatch> {
         .count("running_tasks", |it| u64::from(it.running_tasks))
         .count("slots", |it| u64::from(it.slots))
         .count("memory_resident_bytes", |it| it.memory_resident.0)
-        .text("disk", |it| Some(it.disk.id.to_string()))
+        .text("disk", |it| shows_stored.then(|| it.disk.id.to_string()))
         .count("stored_files", |it| shows_stored.then_some(it.stored_files))
         .count("stored_bytes", |it| shows_stored.then_some(it.stored_bytes.0))
         .text("zone", |it| it.zone.clone())

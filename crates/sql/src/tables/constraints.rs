@@ -1,7 +1,7 @@
 //! Keys and lengths of a stored table: how `CREATE TABLE` gives them, and how a write keeps them.
 //!
 //! A write checks its keys against each other and against the rows that it has pinned. It commits only
-//! if no other has added rows since, and otherwise runs again.
+//! if no other has added rows since, and otherwise checks its keys against those.
 
 use datafusion::common::{Column, JoinType, Result as PlanResult};
 use datafusion::functions_aggregate::count::count_udaf;

@@ -37,8 +37,9 @@ pub struct Surveyed {
 #[derive(Default)]
 pub struct Stated<'a> {
     partitioned_by: &'a [String],
-    /// Whether it names the delimiter, rather than leaving the default.
-    delimiter: bool,
+    /// Whether it has these options, rather than leaving their defaults.
+    pub delimiter: bool,
+    pub header: bool,
 }
 
 impl Tables {
@@ -64,12 +65,15 @@ impl Tables {
         };
         let schema = Arc::clone(command.schema.inner());
         let mut table = TableDefinition { name, location, schema, declared: false, format };
+        let mut options = Options::new(command.options.clone());
         let stated = Stated {
             partitioned_by: &command.table_partition_cols,
-            delimiter: Options::new(command.options.clone()).take("delimiter").is_some(),
+            delimiter: options.take("delimiter").is_some(),
+            header: options.take_header().is_some(),
         };
         let first = define(&mut table, stated, &lister).await?;
         table.schema = with_rules(&table, &written.columns);
+        super::growth::check_depth(&table)?;
         let (or_replace, if_not_exists) = (command.or_replace, command.if_not_exists);
         Ok(Some(Surveyed { table, first, lister, or_replace, if_not_exists }))
     }
@@ -128,7 +132,7 @@ pub async fn define(
 ) -> Result<Statistics> {
     match table.format.clone() {
         Format::Iceberg(_) => iceberg::define(table, lister).await,
-        Format::Csv(dialect) => csv::define(table, dialect, stated.delimiter, lister).await,
+        Format::Csv(dialect) => csv::define(table, dialect, &stated, lister).await,
         Format::Parquet { .. } => define_parquet(table, stated.partitioned_by, lister).await,
     }
 }
@@ -149,25 +153,26 @@ async fn define_parquet(
     unify_names(&mut files, &given, partitioned_by, &footers);
     let in_folders = partitions(&files, partitioned_by)?;
     let mut kinds = footers.clone();
-    // A load looks at every file, since its mistakes last.
     let is_load = table.declared;
-    if is_load {
-        let mut read = footers.clone();
-        for some in files.chunks(MOST_FOOTERS) {
-            if footers.len() < files.len() {
-                read = footer::read_all(some.to_vec(), &lister.places).await?;
-            }
-            let columns = |footer: &Footer| (footer.schema.clone(), folder_columns(&footer.file));
-            kinds = kinds.iter().chain(&read).unique_by(|it| columns(it)).cloned().collect();
+    for some in files.chunks(MOST_FOOTERS) {
+        // A load looks at every file, since its mistakes last.
+        let is_settled = !is_load && schema::first_unknown(&given, &kinds, &in_folders).is_none();
+        if is_settled || footers.len() == files.len() {
+            break;
         }
+        let read = footer::read_all(some.to_vec(), &lister.places).await?;
+        let columns = |footer: &Footer| (footer.schema.clone(), folder_columns(&footer.file));
+        kinds = kinds.iter().chain(&read).unique_by(|it| columns(it)).cloned().collect();
     }
     let given = schema::before_zones(&given, &kinds, &in_folders)?;
     table.declared = given.fields().iter().any(|field| !partitioned_by.contains(field.name()));
     table.schema = match table.declared {
-        true => schema::declare(&given, &footers, &in_folders, footers.len() == files.len())?,
+        true => schema::declare(&given, &kinds, &in_folders)?,
         false => schema::with_partitions(&*schema::infer(&footers)?, &in_folders, &given),
     };
-    let names = in_folders.iter().map(Field::name).filter(|it| table.schema.index_of(it).is_ok());
+    let is_partition = |it: &&Field| partitioned_by.contains(it.name()) || !is_coarser(it, &kinds);
+    let names = in_folders.iter().filter(is_partition).map(Field::name);
+    let names = names.filter(|it| table.schema.index_of(it).is_ok());
     // Hidden folders are entered only if they are among these, whether or not the table has the column.
     let all = files.iter().flat_map(|file| file.constants.iter()).map(|it| &it.0);
     let partitions = names.chain(all.filter(|it| it.starts_with('_'))).unique().cloned().collect();
@@ -180,6 +185,22 @@ async fn define_parquet(
     let first = first_statistics(&table.schema, &files, &footers);
     lister.remembered.footers.add(footers);
     Ok(first)
+}
+
+/// Whether folders name only the day, the month or the year of a time that their files have, as in
+/// `at=2026-03-01`. The column is then read from the files.
+fn is_coarser(in_folders: &Field, footers: &[Arc<Footer>]) -> bool {
+    let name = in_folders.name();
+    footers.iter().any(|footer| {
+        let text =
+            footer.file.constants.iter().find(|it| it.0 == *name).and_then(|it| it.1.as_ref());
+        let longest = match footer.schema.fields().find(name).map(|it| it.1.data_type()) {
+            Some(DataType::Timestamp(..)) => "2026-03-01 09".len(),
+            Some(DataType::Date32 | DataType::Date64) => "2026-03".len(),
+            _ => return false,
+        };
+        text.is_some_and(|text| text.len() <= longest && !hive::may_mean_null(text))
+    })
 }
 
 /// A folder such as `_day=1` is a partition if the statement says so, or if every file is in one of

@@ -111,6 +111,12 @@ impl Creation {
                 return Err(Error::unsupported("storing a time with time zone")
                     .with_hint("Store now(), or cast it to time or text."));
             }
+            let is_json =
+                matches!(field.data_type(), DataType::Struct(it) if it.find("__json").is_some());
+            if is_json && self.keys.iter().any(|key| key.contains(&position)) {
+                let message = format!("\"{name}\" cannot be in a key, since json has no equality");
+                return Err(Error::new(SqlState::UNDEFINED_OBJECT, message).with_hint("Use jsonb."));
+            }
             let stored = stored_type(&name, field.data_type())?;
             let declared = as_enforced(declared, field.data_type());
             let stored = match declared.modifier {

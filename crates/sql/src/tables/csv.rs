@@ -5,6 +5,8 @@
 //! A record may span lines, so where one begins cannot be told from the middle of a file. The
 //! coordinator reads each large file once, and cuts it into parts that workers decode in parallel.
 
+mod header;
+
 use std::collections::HashSet;
 use std::future::ready;
 use std::sync::Arc;
@@ -26,6 +28,7 @@ use pivotwell_runtime::numerics::is_plain_numeric;
 use tokio_util::sync::CancellationToken;
 
 use super::access::Places;
+use super::create::Stated;
 use super::listing::Lister;
 use super::schema::column_type;
 use super::search::Search;
@@ -45,7 +48,7 @@ const COMPRESSED: [&str; 9] = ["gz", "zst", "bz2", "xz", "zip", "lz4", "snappy",
 pub async fn define(
     table: &mut TableDefinition,
     mut csv: Csv,
-    has_stated_delimiter: bool,
+    stated: &Stated<'_>,
     lister: &Lister,
 ) -> Result<Statistics> {
     let files = find(table, Search::for_new_table(&table.format), lister).await?;
@@ -55,10 +58,13 @@ pub async fn define(
     // Whether a load goes by position depends on every header.
     let most = if table.declared && csv.header { usize::MAX } else { MOST_SURVEYED_FILES };
     let surveys = Survey::of_some(&files, most, &csv, &lister.places).await?;
-    if !has_stated_delimiter && !table.declared {
+    if !stated.delimiter && !table.declared {
         let declared = table.schema.fields().len();
         let unexplained = surveys.iter().filter(|it| it.names.len() != declared);
         unexplained.into_iter().try_for_each(Survey::check_delimiter)?;
+    }
+    if !stated.header && !table.declared {
+        header::check(&table.schema, &surveys, &files, &csv)?;
     }
     if csv.is_inferred {
         table.schema = infer(&surveys)?;
@@ -182,6 +188,8 @@ struct Survey {
     names: Vec<String>,
     types: Vec<Candidates>,
     other_delimiters: Option<OtherDelimiters>,
+    /// Whether a field of the first line is also among the values beneath it.
+    repeats_a_name: bool,
 }
 
 impl Survey {
@@ -210,7 +218,13 @@ impl Survey {
     async fn of(file: Arc<File>, bytes: u64, csv: Csv, places: Arc<Places>) -> Result<Self> {
         let mut records = Records::new(&csv, file.clone(), places.open(&file)?);
         let (mut survey, mut room) = (
-            Self { file, names: Vec::new(), types: Vec::new(), other_delimiters: None },
+            Self {
+                file,
+                names: Vec::new(),
+                types: Vec::new(),
+                other_delimiters: None,
+                repeats_a_name: false,
+            },
             Vec::new(),
         );
         while records.fill().await.map_err(to_error)? {
@@ -227,10 +241,13 @@ impl Survey {
                     if !csv.header || survey.names.len() > 1 {
                         survey.other_delimiters.iter_mut().for_each(|it| it.see(record.text));
                     }
-                    let mut types = survey.types.iter_mut();
+                    let mut columns = survey.types.iter_mut().zip(&survey.names);
                     for_each_field(record.text, &csv, &mut room, |text| {
                         let text = text.filter(|text| !is_blank(text, &csv));
-                        types.next().zip(text).into_iter().for_each(|(it, text)| it.see(text));
+                        if let Some(((types, name), text)) = columns.next().zip(text) {
+                            types.see(text);
+                            survey.repeats_a_name |= text == name.as_bytes();
+                        }
                     });
                 }
             }

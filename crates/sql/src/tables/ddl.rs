@@ -9,7 +9,7 @@ use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
     AlterTable, AlterTableOperation, Analyze, Expr, ObjectName, SqlOption, Value,
 };
-use pivotwell_catalog::Table;
+use pivotwell_catalog::{Table, conflict};
 use pivotwell_dialect::{SCHEMA, folded};
 use pivotwell_protocol::{Bytes, Error, Result, Rows, SqlState};
 
@@ -67,7 +67,10 @@ impl Tables {
         self.off_the_runtime(move |shared| {
             if rows.is_some() || bytes.is_some() {
                 let resize = move |old: &_| statistics::resize(old, rows, bytes);
-                shared.catalog.revise_statistics(&table, resize)?;
+                let revised = shared.catalog.revise_statistics(&table, resize);
+                let name = &table.definition.name;
+                let has_gone = || shared.catalog.table(name).is_none_or(|now| now.id != table.id);
+                revised.map_err(|error| if has_gone() { conflict(name) } else { error })?;
             }
             heals.map_or(Ok(()), |wanted| shared.catalog.set_auto_analyze(&table, wanted))
         })
@@ -85,9 +88,13 @@ impl Tables {
     {
         let tables = match &statement.table_name {
             Some(name) => vec![self.0.catalog.existing_table(&parse_name(name)?)?],
-            None => self.0.catalog.tables(),
+            None => {
+                let all = self.0.catalog.tables().into_iter();
+                all.filter(|it| it.definition.check_readable().is_ok()).collect()
+            }
         };
         for table in tables {
+            table.definition.check_readable()?;
             self.grow(&table).await;
             let table = self.0.catalog.table(&table.definition.name).unwrap_or(table);
             // The columns that are listed are analyzed, with all the others.

@@ -12,14 +12,24 @@
 //! may only be paused, so the two follow Dekker's protocol. An export marks itself as `publishing`
 //! and then looks whether it still has its claim, before it touches any part. The next one takes the
 //! claim away and then looks for that mark, and goes on only if there is none, or the process is gone.
+//!
+//! Even so, a request that was given up may reach a bucket later, and a process that was replaced under its
+//! name may wake. So parts and `_SUCCESS` are only ever moved out of a staging folder, and their sources are
+//! deleted before they are. A late delete cannot be stopped that way. So the successor of an export that has
+//! published gives its parts numbers that no other has used. It passes that duty on by the mark `deleting`,
+//! which stays until an export has succeeded.
 
+use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::list::PaginatedListOptions;
 use object_store::{ObjectMeta, ObjectStoreExt};
+use parking_lot::Mutex;
 use pivotwell_catalog::{Catalog, Roll};
 use pivotwell_dialect::to_error;
 use pivotwell_formats::storage::{LocalDraft, Object, Upload, outcome_unknown};
@@ -35,7 +45,15 @@ const STAGING: &str = "_staging-";
 /// claim is the staging folder's name.
 const BEGUN: &str = "begun";
 const PUBLISHING: &str = "publishing";
+const DELETING: &str = "deleting";
 const MOVES_AT_ONCE: usize = 32;
+/// Deletes that took so long may have been repeated after a timeout, with their first tries still under way.
+const SLOW_DELETES: Duration = Duration::from_secs(25);
+/// Where an export's numbers begin if a late delete could take `part-00000`. All have as many digits.
+const UNUSED_NUMBERS: Range<u64> = 100_000_000_000..900_000_000_000;
+
+/// The queries of this process that have a [`Staging`].
+static STAGED_HERE: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
 
 /// What a name in a folder is to an export.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -105,13 +123,16 @@ impl Owner {
         })
     }
 
-    fn fate(self, cluster: u32, roll: &Roll) -> Fate {
+    fn fate(self, finder: Self, roll: &Roll) -> Fate {
         let coordinator = roll.coordinators.iter().find(|it| it.id == self.coordinator);
         let is_unfinished = roll.queries.iter().any(|it| it.term.query.0 == self.query);
+        let has_ended_here =
+            self.coordinator == finder.coordinator && !STAGED_HERE.lock().contains(&self.query);
         match coordinator {
-            _ if self.cluster != cluster => Fate::Running,
+            _ if self.cluster != finder.cluster => Fate::Running,
             Some(it) if it.gone => Fate::Gone,
             Some(it) if it.is_alive() && is_unfinished => Fate::Running,
+            _ if has_ended_here => Fate::Gone,
             _ => Fate::GivenUp,
         }
     }
@@ -132,6 +153,16 @@ pub struct Staging {
     name: String,
     /// Whether it must stay, since parts that were moved out of it could not be deleted.
     hides_parts: bool,
+    /// Whether a delete may yet reach a part that has one of the usual numbers.
+    fears_late_deletes: bool,
+    /// The extension of all such parts, if it is known.
+    feared_extension: Option<String>,
+}
+
+impl Drop for Staging {
+    fn drop(&mut self) {
+        STAGED_HERE.lock().remove(&self.owner.query);
+    }
 }
 
 struct Leftovers {
@@ -154,10 +185,23 @@ impl Tables {
         let owner =
             Owner { cluster: crc32fast::hash(cluster.as_bytes()), coordinator, query: query.0 };
         let (name, catalog) = (owner.new_folder(), self.0.catalog.clone());
-        let staging = Staging { folder, owner, catalog, name, hides_parts: false };
+        STAGED_HERE.lock().insert(owner.query);
+        let mut staging = Staging {
+            folder,
+            owner,
+            catalog,
+            name,
+            hides_parts: false,
+            fears_late_deletes: false,
+            feared_extension: None,
+        };
         // The first look keeps a staging folder from hiding another's parts, even for a moment.
         staging.leftovers().await?;
-        match staging.begin().and_then(|()| staging.clear()).await {
+        let clearing = async {
+            staging.begin().await?;
+            staging.clear().await
+        };
+        match clearing.await {
             Ok(()) => Ok(staging),
             Err(error) => {
                 staging.abandon().await;
@@ -171,7 +215,7 @@ impl Outlet {
     /// A file of that name is replaced when this one is published.
     pub fn draft(&self) -> Result<Box<dyn Draft>> {
         Ok(match self {
-            Self::Local(path) => Box::new(LocalDraft::new(path.clone()).map_err(to_error)?),
+            Self::Local(path) => Box::new(LocalDraft::replacing(path.clone()).map_err(to_error)?),
             Self::Bucket(object) => {
                 Box::new(Upload::replacing(object.clone(), tokio::runtime::Handle::current()))
             }
@@ -254,6 +298,19 @@ impl Outlet {
         }
     }
 
+    /// Deletes all of a staging folder that a late request could move out. A disk has no late requests.
+    async fn remove_sources(&self) -> Result<()> {
+        let Self::Bucket(_) = self else { return Ok(()) };
+        self.remove_all_but_marks().await
+    }
+
+    async fn remove_all_but_marks(&self) -> Result<()> {
+        let mut names = self.names(|_| false).await?;
+        names.retain(|name| name != PUBLISHING && name != DELETING);
+        let sources = names.iter().map(|name| self.child(name)).collect_vec();
+        to_the_end(sources.iter().map(Self::remove_file).collect()).await
+    }
+
     /// With all that is in it. It need not exist.
     async fn remove_folder(&self) -> Result<()> {
         match self {
@@ -296,7 +353,7 @@ impl Staging {
             let owner = Owner::of(&name).ok_or_else(|| self.not_empty(&name))?;
             let catalog = self.catalog.clone();
             let roll = tokio::task::spawn_blocking(move || catalog.roll());
-            match owner.fate(self.owner.cluster, &roll.await.map_err(Error::internal)??) {
+            match owner.fate(self.owner, &roll.await.map_err(Error::internal)??) {
                 Fate::Running => return Err(self.not_empty(&name)),
                 fate => found.exports.push((name, fate)),
             }
@@ -308,9 +365,9 @@ impl Staging {
     }
 
     /// Leaves nothing in the folder but this staging folder.
-    async fn clear(&self) -> Result<()> {
+    async fn clear(&mut self) -> Result<()> {
         let mut exports = Vec::new();
-        let mut has_published = false;
+        let (mut has_published, mut is_deleting) = (false, false);
         for (name, fate) in self.leftovers().await?.exports {
             let is_publishing =
                 async |export: &Outlet| match export.child(PUBLISHING).exists().await? {
@@ -321,15 +378,25 @@ impl Staging {
             is_publishing(&self.folder.child(&name)).await?;
             let export = self.revoke(&name).await?;
             has_published |= is_publishing(&export).await?;
+            is_deleting |= export.child(DELETING).exists().await?;
+            export.remove_sources().await?;
             exports.push(export);
         }
         if exports.is_empty() {
             return Ok(());
         }
         let Leftovers { parts, .. } = self.leftovers().await?;
+        if has_published || is_deleting {
+            self.mark(DELETING).await?;
+            self.fears_late_deletes = true;
+            let extensions = parts.iter().filter_map(|it| it.rsplit('.').next());
+            let is_known = !is_deleting && exports.len() == 1;
+            self.feared_extension =
+                extensions.dedup().exactly_one().ok().filter(|_| is_known).map(Into::into);
+        }
         if let Some(part) = parts.first() {
             has_published.then_some(()).ok_or_else(|| self.not_empty(part))?;
-            self.mark_publishing().await?;
+            self.mark(PUBLISHING).await?;
             let parts: Vec<_> = parts.iter().map(|name| self.folder.child(name)).collect();
             self.remove_parts(&parts).await?;
             self.outlet().child(PUBLISHING).remove_file().await?;
@@ -349,12 +416,15 @@ impl Staging {
         }
     }
 
-    /// From here on no other export clears this one away while its process lives.
-    async fn mark_publishing(&self) -> Result<()> {
-        let (outlet, claim) = (self.outlet(), self.claim());
-        let marked = outlet.child(PUBLISHING).touch().await;
-        if claim.exists().await? {
-            return marked;
+    /// If this succeeds, whoever clears this export away will find the `mark`.
+    async fn mark(&self, mark: &str) -> Result<()> {
+        let marked = self.outlet().child(mark).touch().await;
+        self.check_claim().await.and(marked)
+    }
+
+    async fn check_claim(&self) -> Result<()> {
+        if self.claim().exists().await? {
+            return Ok(());
         }
         let message = format!("{} was taken over by another export", self.folder.location());
         Err(Error::new(SqlState::DUPLICATE_FILE, message)
@@ -391,29 +461,61 @@ impl Staging {
         extension: &str,
         may_succeed: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
-        self.mark_publishing().await?;
+        self.mark(PUBLISHING).await?;
         let part = |number| self.folder.child(&format!("part-{number:05}.{extension}"));
-        let parts: Vec<_> = (0..files.len()).map(part).collect();
+        let is_feared = self.fears_late_deletes
+            && self.feared_extension.as_ref().is_none_or(|it| it == extension);
+        let first = if is_feared { rand::random_range(UNUSED_NUMBERS) } else { 0 };
+        let parts: Vec<_> = (first..).take(files.len()).map(part).collect();
         let moves = files.iter().zip(&parts).map(|(file, part)| self.bring_out(&file.file, part));
-        let (moves, success) = (moves.collect(), self.folder.child(SUCCESS));
-        let error = match to_the_end(moves)
-            .and_then(|()| self.folder.sync())
-            .await
-            .and_then(|()| may_succeed())
-        {
-            Err(error) => error,
-            Ok(()) => {
-                let Err(error) = success.touch().await else { return Ok(()) };
-                // It may have been written all the same, and must then have all its parts.
-                if success.remove_file().and_then(|()| self.folder.sync()).await.is_err() {
-                    self.hides_parts = true;
-                    return Err(outcome_unknown(&self.folder.location(), &error));
+        let moved = to_the_end(moves.collect()).and_then(|()| self.folder.sync()).await;
+        let (error, may_have_succeeded) = match moved.and_then(|()| may_succeed()) {
+            Err(error) => (error, false),
+            Ok(()) => match self.succeed().await {
+                Ok(()) => {
+                    self.fears_late_deletes = false;
+                    return Ok(());
                 }
-                error
-            }
+                Err(error) => (error, true),
+            },
         };
-        self.hides_parts = self.remove_parts(&parts).await.is_err();
-        Err(error)
+        self.hides_parts = true;
+        match self.call_off(may_have_succeeded).await {
+            Ok(began) => {
+                self.hides_parts = self.remove_parts(&parts).await.is_err();
+                if began.elapsed() > SLOW_DELETES {
+                    self.fears_late_deletes = true;
+                    self.hides_parts |= self.outlet().child(DELETING).touch().await.is_err();
+                }
+                Err(error)
+            }
+            // `_SUCCESS` may be there all the same, and must then have all its parts.
+            Err(_) if may_have_succeeded => Err(outcome_unknown(&self.folder.location(), &error)),
+            Err(_) => Err(error),
+        }
+    }
+
+    /// Makes `_SUCCESS` of the claim, so that it cannot appear once that is taken away.
+    async fn succeed(&self) -> Result<()> {
+        let source = self.outlet().child(BEGUN);
+        if matches!(source, Outlet::Local(_)) {
+            source.touch().await?;
+        }
+        let empty = File { location: source.location(), ..File::default() };
+        self.bring_out(&empty, &self.folder.child(SUCCESS)).await?;
+        self.folder.sync().await
+    }
+
+    /// Leaves the folder without `_SUCCESS`, and with no way to gain a part. Says when it began to delete.
+    /// It writes nothing, since the store may be full.
+    async fn call_off(&self, may_have_succeeded: bool) -> Result<Instant> {
+        self.check_claim().await?;
+        let began = Instant::now();
+        self.outlet().remove_sources().await?;
+        if may_have_succeeded {
+            self.remove_parts(&[self.folder.child(SUCCESS)]).await?;
+        }
+        Ok(began)
     }
 
     async fn bring_out(&self, file: &File, part: &Outlet) -> Result<()> {
@@ -445,17 +547,16 @@ impl Staging {
         }
         let outlet = self.outlet();
         // This takes no listing, which may be what has failed.
-        let _ = to_the_end(
-            [BEGUN, PUBLISHING]
-                .map(|it| outlet.child(it))
-                .iter()
-                .map(Outlet::remove_file)
-                .collect(),
-        )
-        .await;
+        let marks = [BEGUN, PUBLISHING].into_iter();
+        let marks = marks.chain((!self.fears_late_deletes).then_some(DELETING));
+        let marks = marks.map(|it| outlet.child(it)).collect_vec();
+        let _ = to_the_end(marks.iter().map(Outlet::remove_file).collect()).await;
+        let remove = async || match self.fears_late_deletes {
+            true => outlet.remove_all_but_marks().await,
+            false => outlet.remove_folder().await,
+        };
         // An attempt that has just been cancelled may yet have made a file.
-        let again = |_| outlet.remove_folder();
-        if let Err(error) = outlet.remove_folder().or_else(again).or_else(again).await {
+        if let Err(error) = remove().or_else(|_| remove()).or_else(|_| remove()).await {
             tracing::warn!(%error, "a staging folder is left behind");
         }
     }

@@ -9,16 +9,18 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::task::Poll;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{FieldRef, SchemaRef};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
+use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use parquet::basic::{ConvertedType, LogicalType, TimeUnit};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ColumnChunkMetaData, PageIndexPolicy, ParquetMetaData};
 use parquet::file::statistics::Statistics;
 use pivotwell_containment::{Breach, Sandbox, shield};
 use pivotwell_formats::footer;
+use pivotwell_formats::scan::Partition;
 use pivotwell_formats::storage::{self, FooterError, is_in_bucket};
 use pivotwell_formats::write::value_bytes;
 use pivotwell_planner::query::ListedFile;
@@ -30,6 +32,7 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use super::access::Places;
+use super::hive;
 
 /// How many footers a query waits for, of local files and of far ones.
 const MOST_NEAR: usize = 4096;
@@ -54,6 +57,10 @@ pub struct Footer {
     zones: KeptZones,
     /// In the file's own types.
     pub schema: SchemaRef,
+    /// See [`footer::meant_as_clocks`].
+    pub schema_of_clocks: Option<SchemaRef>,
+    /// The columns that its folders name too.
+    pub partitions: Vec<(String, Partition)>,
     /// For each field, the bytes of its values once decoded, as nearly as the footer tells.
     pub field_bytes: Vec<Bytes>,
     /// The fields with timestamps that are not known to lie in the years that nanoseconds reach.
@@ -215,11 +222,13 @@ impl Reader {
     /// Thousands of files have the same schema, and one copy serves them all.
     fn keep(&self, mut footer: Footer) -> Result<Arc<Footer>> {
         let (schemas, bytes) = &mut *self.kept.lock();
-        match schemas.get(&footer.schema) {
-            Some(same) => footer.schema = Arc::clone(same),
-            None => {
-                *bytes += footer.schema.fields().size();
-                schemas.insert(Arc::clone(&footer.schema));
+        for schema in footer.schema_of_clocks.iter_mut().chain([&mut footer.schema]) {
+            match schemas.get(schema) {
+                Some(same) => *schema = Arc::clone(same),
+                None => {
+                    *bytes += schema.fields().size();
+                    schemas.insert(Arc::clone(schema));
+                }
             }
         }
         *bytes += size_of_val(&footer.row_groups[..]) + size_of_val(&footer.field_bytes[..]);
@@ -310,6 +319,8 @@ impl Footer {
                 loaded.schema(),
             )),
             schema: footer::meant(&loaded),
+            schema_of_clocks: footer::meant_as_clocks(&loaded),
+            partitions: partitions(&file, &loaded),
             field_bytes: value_bytes(loaded.metadata()),
             beyond_nanoseconds: beyond_nanoseconds(loaded.metadata()),
             file,
@@ -356,6 +367,21 @@ impl Density {
         file.nominal_rows = Some(rows);
         let bytes = Bytes((size * self.uncompressed_bytes) as u64);
         ListedFile { file: Arc::new(file), row_groups: vec![(rows, bytes)], zones: Arc::default() }
+    }
+}
+
+fn partitions(file: &File, footer: &ArrowReaderMetadata) -> Vec<(String, Partition)> {
+    let columns = footer.schema().fields();
+    let partition = |(root, column): (usize, &FieldRef)| {
+        let folder = hive::named_by(column.name(), file.constants.iter().map(|it| &it.0))?;
+        let (_, text) = file.constants.iter().find(|it| it.0 == *folder)?;
+        let is_meant = hive::named_by(folder, columns.iter().map(|it| it.name()))? == column.name();
+        (is_meant && !column.data_type().is_null())
+            .then(|| (column.name().clone(), Partition::of(text.as_deref(), footer, Some(root))))
+    };
+    match file.constants.is_empty() {
+        true => Vec::new(),
+        false => columns.iter().enumerate().filter_map(partition).collect(),
     }
 }
 

@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::datatypes::SchemaRef;
 use pivotwell_catalog::{Catalog, Table, TableDefinition};
-use pivotwell_protocol::{Error, Format, Result};
+use pivotwell_executor::program::{self, SentTable};
+use pivotwell_protocol::{Error, Format, Result, SqlState};
 
 use super::footer::Footer;
 use super::listing::Columns;
@@ -42,6 +43,7 @@ impl Growth {
                 .iter()
                 .try_for_each(|footer| schema::check_fit(&table.definition, definition, footer))?;
             let Some(grown) = grown else { return Ok(()) };
+            check_depth(&grown.definition)?;
             let (catalog, known) = (self.catalog.clone(), table.clone());
             let revise = move || {
                 let schema = grown.definition.schema;
@@ -59,6 +61,16 @@ impl Growth {
             }
         }
     }
+}
+
+/// Fails unless the workers could decode the table's columns. They take fewer levels than the catalog does.
+pub fn check_depth(TableDefinition { name, schema, .. }: &TableDefinition) -> Result<()> {
+    let table = program::Table::Parquet { name: name.clone(), schema: schema.clone() };
+    SentTable::of(&table).and_then(|it| it.decode()).map(drop).map_err(|_| {
+        let message = format!("a column in the files of \"{name}\" is nested too deeply");
+        Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+            .with_hint("A column has at most 32 levels. Declare just the table's other columns.")
+    })
 }
 
 pub fn with_columns(table: &Table, schema: SchemaRef) -> Table {
@@ -82,5 +94,8 @@ impl Tables {
 }
 
 pub(super) fn can_grow(table: &TableDefinition) -> bool {
-    matches!(table.format, Format::Parquet { .. }) && !table.declared && !table.is_stored()
+    matches!(table.format, Format::Parquet { .. })
+        && !table.declared
+        && !table.is_stored()
+        && table.check_readable().is_ok()
 }

@@ -14,6 +14,7 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::physical_expr::PhysicalExpr;
 use itertools::Itertools;
 use percent_encoding::percent_decode_str;
+use pivotwell_formats::scan::NULL_OF_DUCKDB;
 use pivotwell_protocol::File;
 
 use pivotwell_executor::program::bind;
@@ -76,7 +77,7 @@ pub fn unify_names(
     }
 }
 
-/// Some programs write these for NULL. In a column of text they stand for themselves.
+/// Some programs write these for NULL. In a column of text they stand for themselves, but see [`NULL_OF_DUCKDB`].
 pub fn may_mean_null(value: &str) -> bool {
     value.is_empty() || value == "NULL"
 }
@@ -144,6 +145,10 @@ impl Condition {
     fn verdict(&self, known: &Constants) -> Option<bool> {
         let values = self.columns.fields().iter().map(|column| {
             let text = known.iter().find(|(name, _)| name == column.name())?.1.as_deref();
+            // Only the files tell what their writer meant by it.
+            if text == Some(NULL_OF_DUCKDB) {
+                return None;
+            }
             let text: ArrayRef = Arc::new(StringViewArray::from(vec![text]));
             super::cast(&text, column.data_type()).ok()
         });

@@ -259,7 +259,7 @@ fn identifier(name: &Iceberg) -> Result<TableIdent> {
 async fn ask_catalog(url: &str, name: &Iceberg, lister: &Lister) -> Result<TableMetadataRef> {
     let identifier = identifier(name)?;
     let kept = &lister.remembered.iceberg.catalog;
-    let mut tries = 0;
+    let (mut tries, mut patience) = (0, CATALOG_TIMEOUT);
     loop {
         let known = kept.lock().clone();
         let catalog = match known {
@@ -267,6 +267,13 @@ async fn ask_catalog(url: &str, name: &Iceberg, lister: &Lister) -> Result<Table
             None => Arc::new(connect(url, name, lister).await?),
         };
         let answer = tokio::time::timeout(CATALOG_TIMEOUT, catalog.load_table(&identifier)).await;
+        if let Ok(Err(cause)) = &answer
+            && let Some(pause) = retry_after(cause).filter(|pause| *pause <= patience)
+        {
+            (*kept.lock(), patience) = (Some(catalog), patience - pause);
+            tokio::time::sleep(pause).await;
+            continue;
+        }
         *kept.lock() = matches!(answer, Ok(Ok(_))).then_some(catalog);
         tries += 1;
         match answer {
@@ -293,6 +300,15 @@ async fn ask_catalog(url: &str, name: &Iceberg, lister: &Lister) -> Result<Table
             }
         }
     }
+}
+
+/// How long the catalog has asked to be left alone. Its headers are only in the text of the error.
+fn retry_after(cause: &iceberg::Error) -> Option<Duration> {
+    let text = cause.to_string();
+    let value = text.split_once("\"retry-after\": \"")?.1.split('"').next()?;
+    let until = || Some(chrono::DateTime::parse_from_rfc2822(value).ok()?.timestamp());
+    let seconds = value.parse().ok().or_else(|| Some(until()? - chrono::Utc::now().timestamp()))?;
+    Some(Duration::from_secs(seconds.max(1).unsigned_abs()))
 }
 
 async fn connect(url: &str, name: &Iceberg, lister: &Lister) -> Result<RestCatalog> {

@@ -45,6 +45,7 @@ impl Tables {
     /// A table that can be written to. It may wait for the catalog.
     pub fn stored_table(&self, name: &str) -> Result<(Arc<Table>, Layout)> {
         let table = self.0.catalog.existing_table(name)?;
+        table.definition.check_readable()?;
         let layout = self.0.catalog.layout(&table)?.ok_or_else(|| {
             Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a stored table"))
                 .with_hint("Only a table that CREATE TABLE made can be written to.")
@@ -106,8 +107,9 @@ impl Insertion {
     }
 
     /// Of the columns that the query fills, in its order.
-    pub fn column_types(&self) -> Vec<DataType> {
-        self.positions.iter().map(|&at| provisional_type(self.field(at).data_type())).collect()
+    pub fn column_types(&self) -> Vec<(DataType, BaseType)> {
+        let fields = self.positions.iter().map(|&at| self.field(at));
+        fields.map(|it| (provisional_type(it.data_type()), SqlType::of(it).base)).collect()
     }
 
     fn field(&self, position: usize) -> &Field {
@@ -118,7 +120,7 @@ impl Insertion {
     pub fn prepare_values(&mut self, source: &mut ast::Query) {
         let SetExpr::Values(values) = source.body.as_mut() else { return };
         for (at, &position) in self.positions.iter().enumerate() {
-            let spelled = spelled(self.field(position).data_type());
+            let spelled = spelled_column(self.field(position));
             for (row, cells) in values.rows.iter_mut().enumerate() {
                 let Some(cell) = cells.get_mut(at) else { continue };
                 if matches!(cell, ast::Expr::Identifier(word) if word.quote_style.is_none() && folded(word) == "default")
@@ -329,6 +331,19 @@ fn is_parameter(cell: &ast::Expr) -> bool {
     }
 }
 
+/// The type that a parameter has if it is stored in this column.
+fn spelled_column(column: &Field) -> Option<ast::DataType> {
+    match SqlType::of(column).base {
+        _ if !column.data_type().is_string() => spelled(column.data_type()),
+        BaseType::Byte => parse_type("\"char\""),
+        own => parse_type(own.name()),
+    }
+}
+
+fn parse_type(name: &str) -> Option<ast::DataType> {
+    Parser::new(&GenericDialect).try_with_sql(name).and_then(|mut it| it.parse_data_type()).ok()
+}
+
 fn spelled(data_type: &DataType) -> Option<ast::DataType> {
     use DataType::*;
     let name = match data_type {
@@ -351,7 +366,7 @@ fn spelled(data_type: &DataType) -> Option<ast::DataType> {
         _ if Json::of(data_type) == Some(Json::Binary) => "JSONB",
         _ => return None,
     };
-    Parser::new(&GenericDialect).try_with_sql(name).and_then(|mut it| it.parse_data_type()).ok()
+    parse_type(name)
 }
 
 fn check_assignable(given: &DataType, column: &Field) -> Result<()> {

@@ -35,8 +35,10 @@ const CLOCK_SKEW: TimeDelta = TimeDelta::minutes(15);
 pub async fn find_files(place: &Object, search: &Search, places: &Places) -> Result<Vec<File>> {
     let may_be_a_file = !place.is_folder && !place.key.is_root();
     let looks_like_a_file = may_be_a_file && search.has_extension(place.key.as_ref());
-    if looks_like_a_file && let Some(file) = single(place).await? {
-        return Ok(vec![file]);
+    let named = if looks_like_a_file { single(place).await? } else { None };
+    // An empty object may only mark a folder of its name.
+    if named.as_ref().is_some_and(|file| file.size.0 > 0) {
+        return Ok(Vec::from_iter(named));
     }
     let lister =
         Lister { place, search, pages: Semaphore::new(PAGES_AT_ONCE), seams: Mutex::default() };
@@ -47,6 +49,12 @@ pub async fn find_files(place: &Object, search: &Search, places: &Places) -> Res
     // A page that came in place of another has repeated its keys.
     files.sort_unstable_by(|a, b| a.location.cmp(&b.location));
     files.dedup_by(|a, b| a.location == b.location);
+    if files.is_empty() && named.is_some() {
+        let below = lister.page(&place.prefix(), PaginatedListOptions::default()).await?;
+        if below.result.objects.iter().all(|it| it.location == place.key) {
+            return Ok(Vec::from_iter(named));
+        }
+    }
     if files.is_empty() && may_be_a_file && !looks_like_a_file && !search.prunes() {
         return Ok(single(place).await?.filter(|it| it.size.0 > 0).into_iter().collect());
     }
@@ -134,7 +142,7 @@ impl Lister<'_> {
             if page_token.is_none() || objects.len() < seen {
                 return Ok(objects);
             }
-            let ends = objects.first().zip(objects.last());
+            let ends = objects.first().zip(objects.last()).filter(|_| are_in_order(&objects));
             let cuts = ends.map(|(a, z)| cuts(a.location.as_ref(), z.location.as_ref(), prefix));
             let mut cuts = cuts.unwrap_or_default();
             cuts.retain(|cut| end.is_none_or(|end| cut.as_str() < end));
@@ -158,8 +166,13 @@ impl Lister<'_> {
         let _turn = self.pages.acquire().await;
         self.seams.lock().extend(from.offset.clone());
         let page = self.place.page(prefix, from).await?;
-        let last = page.result.objects.last().filter(|_| page.page_token.is_some());
-        self.seams.lock().extend(last.map(|it| it.location.to_string()));
+        if page.page_token.is_some() {
+            // In no order, the folder of any key may go on in the next page.
+            let objects = &page.result.objects;
+            let ends =
+                objects.iter().rev().take(if are_in_order(objects) { 1 } else { usize::MAX });
+            self.seams.lock().extend(ends.map(|it| it.location.to_string()));
+        }
         Ok(page)
     }
 
@@ -232,6 +245,7 @@ impl Lister<'_> {
         known: &Constants,
     ) -> Result<Vec<File>> {
         let (mut last_folder, mut files) = ((String::new(), Some(known.clone())), Vec::new());
+        let marks = marks_of_folders(&objects);
         for object in objects {
             let Some(rest) = object.location.as_ref().strip_prefix(prefix) else { continue };
             let (folder, name) = rest.rsplit_once('/').unwrap_or(("", rest));
@@ -240,7 +254,8 @@ impl Lister<'_> {
             }
             // Some programs mark each folder with an empty object.
             let is_empty = object.size == 0 && !databricks::is_mark(name);
-            let is_mark = is_empty && !self.search.has_extension(name);
+            let is_mark = is_empty
+                && (!self.search.has_extension(name) || marks.contains(object.location.as_ref()));
             if let Some(inside) = last_folder.1.as_ref().filter(|_| !is_mark)
                 && self.search.is_data(&|| self.location_of(&format!("{prefix}{folder}")), name)?
             {
@@ -268,6 +283,21 @@ impl Lister<'_> {
     fn location_of(&self, folder: &str) -> String {
         format!("s3://{}/{}", self.place.bucket, folder.trim_end_matches('/'))
     }
+}
+
+/// A directory bucket lists in no order, and cannot start after a key. Empty objects are left out,
+/// since the key of a folder's mark has lost its slash.
+fn are_in_order(objects: &[ObjectMeta]) -> bool {
+    objects.iter().filter(|it| it.size > 0).is_sorted_by_key(|it| &it.location)
+}
+
+/// The keys of the empty objects that have others beneath them.
+fn marks_of_folders(objects: &[ObjectMeta]) -> HashSet<String> {
+    let empty = objects.iter().filter(|it| it.size == 0);
+    let empty: HashSet<&str> = empty.map(|it| it.location.as_ref()).collect();
+    let keys = objects.iter().filter(|_| !empty.is_empty()).map(|it| it.location.as_ref());
+    let folders = keys.flat_map(|key: &str| key.match_indices('/').map(|(at, _)| &key[..at]));
+    folders.filter(|folder| empty.contains(folder)).map(Into::into).collect()
 }
 
 /// What a key under `prefix` is to an export, and that export's folder, which ends in a slash.

@@ -19,9 +19,13 @@ impl Options {
         self.0.remove(name)
     }
 
+    pub fn take_header(&mut self) -> Option<String> {
+        self.take("header").or_else(|| self.take("has_header"))
+    }
+
     /// Whether there is a `header` unless an option says.
     pub fn csv(&mut self, header: bool) -> Result<Csv> {
-        let given = self.take("header").or_else(|| self.take("has_header"));
+        let given = self.take_header();
         let header = given.map_or(Ok(header), |value| switch("header", &value))?;
         if self.take("encoding").is_some_and(|it| !["utf8", "utf-8"].contains(&&*it.to_lowercase()))
         {

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::{Result, not_impl_err};
+use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::try_join_all;
 use pivotwell_catalog::{Statistics, Table};
+use pivotwell_dialect::barrier::ChecksValues;
 use pivotwell_formats::scan::{PARTITION, Rules};
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::Format;
@@ -19,6 +21,12 @@ use super::listing::{self, Columns, Lister, Selection};
 use super::remote::RemoteFiles;
 use super::schema::DECLARED;
 use pivotwell_executor::program;
+
+pub(super) const CHECKS_VALUES: ChecksValues = ChecksValues(|scan, column| {
+    let provider = source_as_provider(&scan.source).ok();
+    let table = provider.as_ref().and_then(|it| it.downcast_ref::<PinnedTable>());
+    table.is_some_and(|table| table.checks_values(column))
+});
 
 /// It is lowered to a scan on the workers, and never executed by DataFusion. Nor is DataFusion told
 /// its statistics, so they cannot become an answer.
@@ -98,6 +106,17 @@ impl PinnedTable {
         !matches!(self.files, Files::InSnapshot(..))
     }
 
+    /// Whether an undamaged file can have a value that a scan of this column refuses: one that its declared
+    /// type or its rules do not allow, any field of CSV, an infinite date, or a time outside the day.
+    fn checks_values(&self, column: &str) -> bool {
+        let definition = &self.table.definition;
+        let is_checked = |it: &Field| Rules::of(it).is_required || holds_times(it.data_type());
+        !definition.is_stored()
+            && (definition.declared
+                || matches!(definition.format, Format::Csv(_))
+                || definition.schema.field_with_name(column).is_ok_and(is_checked))
+    }
+
     /// The files for each of a query's scans, of which `scans` has the filters.
     pub(super) async fn select(
         &self,
@@ -149,6 +168,14 @@ impl PinnedTable {
             }
         };
         Ok(program::Table::Parquet { name: definition.name.clone(), schema })
+    }
+}
+
+fn holds_times(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::List(part) | DataType::Map(part, _) => holds_times(part.data_type()),
+        DataType::Struct(fields) => fields.iter().any(|field| holds_times(field.data_type())),
+        other => other.is_temporal(),
     }
 }
 

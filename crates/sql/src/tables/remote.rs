@@ -10,14 +10,16 @@
 //! - The user's expressions are evaluated only in the planning process: see [`filter`].
 //! - Lists of files stay in the coordinator, with the leases on them. A plan is made with one
 //!   stand-in for each list, and [`TableServer::restore`] puts the files in its place.
-//! - Tables, views and users are sent when they have changed since that process last had them.
+//! - Tables, views and users are sent when they have changed since that process last had them, and
+//!   tables and views only when a statement names them.
 
 mod filter;
 mod listings;
 mod server;
+mod views;
 mod wanted;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
@@ -34,7 +36,7 @@ use datafusion::sql::parser::Statement;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::{self, SentBatch, SentSchema};
-use pivotwell_catalog::{Layout, QueryFilter, Table, TableDefinition, Users, Views};
+use pivotwell_catalog::{Layout, QueryFilter, Table, TableDefinition, Users};
 use pivotwell_dialect::{CATALOG, SCHEMA, TableKeys, to_error};
 use pivotwell_planner::query::Query;
 use pivotwell_protocol::{Error, Result, Rows};
@@ -44,6 +46,8 @@ use serde::{Deserialize, Serialize};
 use self::filter::Filter;
 pub use self::listings::Listings;
 pub use self::server::{Sent, TableServer};
+use self::views::KnownViews;
+pub use self::views::{ViewOutline, ViewOutlines};
 use self::wanted::Wanted;
 use super::growth::can_grow;
 use super::listing::Columns;
@@ -70,6 +74,8 @@ pub enum Question {
     Stored(String),
     Grantable,
     Outlines,
+    View(String),
+    ViewOutlines,
     SystemSchemas,
     SystemPage(String, QueryFilter),
     /// Answers [`Reply::Evaluate`].
@@ -93,7 +99,8 @@ pub enum Reply {
 /// What has changed in the catalog since the process's last statement.
 #[derive(Serialize, Deserialize)]
 pub struct Changes {
-    views: Option<Arc<Views>>,
+    forget_views: bool,
+    changed_in_transaction: BTreeSet<String>,
     users: Option<Arc<Users>>,
     forget_tables: bool,
 }
@@ -151,7 +158,8 @@ struct Shared {
     link: Link<Question, Reply>,
     base: SessionState,
     system: OnceLock<Arc<dyn SchemaProvider>>,
-    views: Mutex<Option<Arc<Views>>>,
+    views: Mutex<KnownViews>,
+    changed_in_transaction: Mutex<BTreeSet<String>>,
     users: Mutex<Option<Arc<Users>>>,
     tables: Mutex<HashMap<String, Arc<Table>>>,
     times_grown: AtomicU64,
@@ -159,9 +167,19 @@ struct Shared {
 
 impl RemoteTables {
     pub fn new(link: Link<Question, Reply>, base: SessionState) -> Self {
-        let (system, views, users, tables, times_grown) = Default::default();
+        let (system, views, changed_in_transaction, users, tables, times_grown) =
+            Default::default();
         let base = super::with_generator(base);
-        Self(Arc::new(Shared { link, base, system, views, users, tables, times_grown }))
+        Self(Arc::new(Shared {
+            link,
+            base,
+            system,
+            views,
+            changed_in_transaction,
+            users,
+            tables,
+            times_grown,
+        }))
     }
 
     /// Begins a statement.
@@ -170,23 +188,23 @@ impl RemoteTables {
         self.0.times_grown.store(0, Relaxed);
     }
 
-    /// Takes up the views and the users as they are now. `None` if they have not changed. Otherwise it
+    /// Takes up the views and the users as they are now. `None` if nothing has changed. Otherwise it
     /// says whether the tables that were pinned last still have their names.
     pub fn look_again(&self) -> Result<Option<bool>> {
         let (changes, are_current): (Changes, bool) = self.ask(Question::Changes)?;
-        let has_changed = changes.views.is_some() || changes.users.is_some();
+        let has_changed = changes.forget_views || changes.users.is_some();
         self.apply(changes);
-        Ok(has_changed.then_some(are_current))
+        Ok((has_changed || !are_current).then_some(are_current))
     }
 
-    fn apply(&self, Changes { views, users, forget_tables }: Changes) {
-        views.map(|views| self.0.views.lock().replace(views));
+    fn apply(&self, changes: Changes) {
+        let Changes { forget_views, changed_in_transaction, users, forget_tables } = changes;
+        if forget_views {
+            *self.0.views.lock() = KnownViews::default();
+        }
+        *self.0.changed_in_transaction.lock() = changed_in_transaction;
         users.map(|users| self.0.users.lock().replace(users));
         self.0.tables.lock().retain(|_, _| !forget_tables);
-    }
-
-    pub fn views(&self) -> Result<Arc<Views>> {
-        self.0.views.lock().clone().ok_or_else(|| Error::internal("the views were not sent"))
     }
 
     /// Without their secrets.
@@ -277,6 +295,7 @@ impl RemoteTables {
         databases.register_catalog(CATALOG.into(), Arc::new(database));
         let mut state = self.0.base.clone();
         keys.make_known(&mut state);
+        state.config_mut().set_extension(Arc::new(super::pinned::CHECKS_VALUES));
         state.register_catalog_list(Arc::new(databases));
         Ok(state)
     }

@@ -11,8 +11,10 @@ use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, SchemaRef, Tim
 use itertools::Itertools;
 use pivotwell_catalog::TableDefinition;
 pub use pivotwell_executor::file_types::{DECLARED, column_type};
-use pivotwell_executor::file_types::{combine_nested, holds, merge, plain_type, with_field};
-use pivotwell_formats::scan::Renamed;
+use pivotwell_executor::file_types::{
+    combine_nested, holds, merge, plain_type, share_no_field, with_field,
+};
+use pivotwell_formats::scan::{Renamed, check_belongs, check_distinct};
 use pivotwell_protocol::{Error, Format, Result, SqlState};
 
 use super::footer::Footer;
@@ -65,7 +67,8 @@ pub fn before_zones(
         let in_files =
             footers.iter().filter_map(|it| Some(it.schema.fields().find(field.name())?.1));
         let found = in_files.map(|it| column_type(it.data_type())).filter(|it| !it.is_null());
-        let named = in_folders.iter().find(|it| it.name() == field.name());
+        let is_in_all = found.clone().count() == footers.len();
+        let named = in_folders.iter().find(|it| it.name() == field.name() && !is_in_all);
         let found = found.chain(named.map(|_| DataType::Utf8View));
         let wanted = field.data_type();
         let kinds = found.map(|own| before_zone(&own, wanted)).unique().collect_vec();
@@ -171,27 +174,46 @@ pub fn with_partitions(in_files: &Schema, in_folders: &[Field], given: &Schema) 
     Arc::new(Schema::new(typed.collect_vec()))
 }
 
-/// The schema that a statement gave. Each of its columns must be in some file or folder, as far as
-/// can be told: the `footers` may not be those of `all_files`.
+/// The schema that a statement gave. Each of its columns must be in some file or folder.
 pub fn declare(
     declared: &Schema,
     footers: &[Arc<Footer>],
     in_folders: &[Field],
-    all_files: bool,
 ) -> Result<SchemaRef> {
-    let schemas = footers.iter().map(|footer| &footer.schema).unique();
-    let fields = schemas.flat_map(|it| it.fields()).map(AsRef::as_ref).chain(in_folders);
-    let names: Vec<_> = fields.map(Field::name).unique().collect();
-    let fields = declared.fields().iter().map(|field| {
-        if names.contains(&field.name()) || !all_files {
-            return Ok(Field::new(field.name(), column_type(field.data_type()), true));
-        }
-        let message = format!("column \"{}\" is in none of the files", field.name());
-        Err(Error::new(SqlState::UNDEFINED_COLUMN, message)
+    if let Some(field) = first_unknown(declared, footers, in_folders) {
+        let names: Vec<_> = all_columns(footers, in_folders).map(Field::name).unique().collect();
+        let message = match names.contains(&field.name()) {
+            true => format!("the fields of column \"{}\" are in none of the files", field.name()),
+            false => format!("column \"{}\" is in none of the files", field.name()),
+        };
+        return Err(Error::new(SqlState::UNDEFINED_COLUMN, message)
             .with_detail(format!("They have \"{}\".", names.iter().join("\", \"")))
-            .with_hint("Write a name that has capital letters in double quotes."))
-    });
-    Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
+            .with_hint("Write a name that has capital letters in double quotes."));
+    }
+    let plain = |field: &FieldRef| Field::new(field.name(), column_type(field.data_type()), true);
+    Ok(Arc::new(Schema::new(declared.fields().iter().map(plain).collect_vec())))
+}
+
+/// A `declared` column that would be NULL in all of these files.
+pub fn first_unknown<'a>(
+    declared: &'a Schema,
+    footers: &[Arc<Footer>],
+    in_folders: &[Field],
+) -> Option<&'a FieldRef> {
+    let found = all_columns(footers, in_folders).into_group_map_by(|it| it.name());
+    declared.fields().iter().find(|field| {
+        let mut found = found.get(field.name()).into_iter().flatten();
+        found
+            .all(|own| share_no_field(&plain_type(field.data_type()), &plain_type(own.data_type())))
+    })
+}
+
+fn all_columns<'a>(
+    footers: &'a [Arc<Footer>],
+    in_folders: &'a [Field],
+) -> impl Iterator<Item = &'a Field> {
+    let schemas = footers.iter().map(|footer| &footer.schema).unique();
+    schemas.flat_map(|it| it.fields()).map(AsRef::as_ref).chain(in_folders)
 }
 
 /// Checks that a file's rows can be read as rows of the table, once it has grown from `before`.
@@ -199,26 +221,29 @@ pub fn check_fit(before: &TableDefinition, table: &TableDefinition, footer: &Foo
     check_names(footer)?;
     // Only a statement can say that two spellings are two columns.
     let is_same = |it: &Renamed, has_both: bool| {
-        !(has_both && table.declared) && it.differs_only_in_capitals()
+        !(has_both && table.declared) && it.differs_only_in_spelling()
     };
     if let Some(renamed) = renamed_in(footer, &table.schema, &is_same) {
-        return Err(renamed.other_capitals_in(footer.location()));
+        return Err(renamed.other_spelling_in(footer.location()));
     }
-    let mut in_common = 0;
-    for field in footer.schema.fields() {
+    for (at, field) in footer.schema.fields().iter().enumerate() {
         let Ok(column) = table.schema.field_with_name(field.name()) else { continue };
-        let is_read = !matches!(&table.format, Format::Parquet { partitions } if partitions.contains(field.name()));
-        if is_read && !holds(column.data_type(), field.data_type(), table.declared) {
-            return Err(conflict(column, "the table", field, footer));
+        let fits =
+            |own: &SchemaRef| holds(column.data_type(), own.field(at).data_type(), table.declared);
+        if matches!(&table.format, Format::Parquet { partitions } if partitions.contains(field.name()))
+        {
+            let mut named = footer.partitions.iter().filter(|it| it.0 == *field.name());
+            named.try_for_each(|it| it.1.check_bounds(column, super::cast, footer.location()))?;
+        } else if !fits(&footer.schema) && !footer.schema_of_clocks.as_ref().is_some_and(fits) {
+            return Err(match table.declared {
+                true => conflict(column, "the table", field, footer).with_hint(
+                    "No cast leads from the file's type to the table's. Give the column another.",
+                ),
+                false => conflict(column, "the table", field, footer),
+            });
         }
-        in_common += usize::from(before.schema.fields().find(field.name()).is_some());
     }
-    if in_common == 0 {
-        let message = format!("{} has none of the table's columns", footer.location());
-        return Err(Error::new(SqlState::DATATYPE_MISMATCH, message)
-            .with_hint("Move the file out of the table's folder, or create the table again."));
-    }
-    Ok(())
+    check_belongs(before.schema.fields(), footer.schema.fields(), footer.location())
 }
 
 /// A file to be loaded may lack columns, or have others. One that does both has more likely renamed
@@ -275,11 +300,7 @@ fn renamed_in<'a>(
 }
 
 fn check_names(footer: &Footer) -> Result<()> {
-    let repeated = footer.schema.fields().iter().map(|field| field.name()).duplicates().next();
-    repeated.map_or(Ok(()), |name| {
-        let message = format!("{} has two columns named \"{name}\"", footer.location());
-        Err(Error::new(SqlState::AMBIGUOUS_COLUMN, message))
-    })
+    check_distinct(footer.schema.fields(), footer.location())
 }
 
 fn conflict(expected: &Field, source: &str, found: &Field, footer: &Footer) -> Error {

@@ -1,6 +1,6 @@
 //! Stored tables, as SQL sees them: where their files are asked for, and what a write adds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
@@ -41,7 +41,20 @@ pub struct FileCounts {
     pub bytes: Option<Bytes>,
 }
 
+pub type LeftOut = HashSet<FileId>;
+
 impl Tables {
+    /// The transaction's queries do not read these committed files, for as long as the result is held.
+    pub fn leave_out(&self, files: LeftOut) -> Arc<LeftOut> {
+        let files = Arc::new(files);
+        *self.0.left_out.lock() = Arc::downgrade(&files);
+        files
+    }
+
+    pub(super) fn left_out(&self) -> Option<Arc<LeftOut>> {
+        self.0.left_out.lock().upgrade()
+    }
+
     /// Until this is called, there are no stored tables to read.
     pub fn find_stored_files_with(&self, stored: Arc<dyn StoredFiles>) {
         self.0.stored.get_or_init(|| stored);
@@ -59,7 +72,13 @@ impl Tables {
     }
 
     pub(super) async fn pin_stored(&self, tables: Vec<Arc<Table>>) -> Result<Vec<PinnedTable>> {
-        let files = self.files_of(&tables).await?;
+        let mut files = self.files_of(&tables).await?;
+        if let Some(left_out) = self.left_out() {
+            let is_read = |it: &ListedFile| {
+                it.file.stored.as_ref().is_none_or(|it| !left_out.contains(&it.id))
+            };
+            files.iter_mut().for_each(|files| files.retain(is_read));
+        }
         Ok(tables.into_iter().zip(files).map(|(it, files)| PinnedTable::new(it, files)).collect())
     }
 
@@ -75,7 +94,10 @@ impl Tables {
         let mut committed = self.stored()?.pin(committed).await?.into_iter();
         let files = own.iter().map(|own| {
             let committed = own.layout.is_none().then(|| committed.next()).flatten();
-            committed.into_iter().flatten().chain(own.files.iter().map(listed)).collect()
+            let mut files = committed.unwrap_or_default();
+            let mut next = files.iter().flat_map(|it| &it.row_groups).map(|it| it.0.0).sum();
+            files.extend(own.files.iter().map(|written| listed(written, &mut next)));
+            files
         });
         Ok(files.collect())
     }
@@ -108,8 +130,13 @@ impl Tables {
     }
 }
 
-fn listed(written: &Arc<WrittenFile>) -> ListedFile {
-    let WrittenFile { file, row_groups, zones, .. } = WrittenFile::clone(written);
+/// Its rows are numbered from `next`, as they will be once it has committed. A seeded sample goes by that.
+fn listed(written: &WrittenFile, next: &mut u64) -> ListedFile {
+    let WrittenFile { mut file, row_groups, zones, .. } = written.clone();
+    let first = std::mem::replace(next, *next + written.rows().0);
+    if let Some(stored) = file.stored.as_mut().filter(|it| it.row_numbers.is_empty()) {
+        stored.row_numbers.push(first..*next);
+    }
     ListedFile { file: Arc::new(file), row_groups, zones }
 }
 

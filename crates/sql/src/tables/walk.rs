@@ -1,10 +1,13 @@
-//! Finds a table's files in a local folder. Every link is judged by where it leads.
+//! Finds a table's files in a local folder. Every link is judged by where it leads, and no file
+//! is listed twice.
 
 use std::collections::HashMap;
 use std::fs::{DirEntry, Metadata};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_formats::storage::local_version;
 use pivotwell_protocol::{Bytes, Error, File, Result, SqlState};
@@ -35,8 +38,17 @@ pub fn find_files(
     match metadata.is_dir() {
         true => {
             managed::check_above(&real, search)?;
-            Walk { allowed, search, unwanted, ways_to: Mutex::default() }
-                .files_in(&[real], &Constants::default())
+            let (ways_to, has_links) = Default::default();
+            let walk = Walk { allowed, search, unwanted, ways_to, has_links };
+            let files = walk.files_in(&[real], &Constants::default())?;
+            let mut repeated = files.iter().map(|file| &file.location).duplicates();
+            match walk.has_links.into_inner().then(|| repeated.next()).flatten() {
+                Some(file) => Err(read_twice(format!(
+                    "several links under {} lead to {file}",
+                    location.display()
+                ))),
+                None => Ok(files),
+            }
         }
         false => Ok(vec![pin(&real, &metadata, &Constants::default())?]),
     }
@@ -48,6 +60,7 @@ struct Walk<'a> {
     unwanted: &'a CancellationToken,
     /// How often links have led to each folder.
     ways_to: Mutex<HashMap<PathBuf, usize>>,
+    has_links: AtomicBool,
 }
 
 impl Walk<'_> {
@@ -88,6 +101,20 @@ impl Walk<'_> {
         if self.allowed.leaves_out(&path, &metadata) {
             return Ok(Vec::new());
         }
+        if kind.is_symlink() && !trail.contains(&path) {
+            match self.known_without_links(&path, &trail[0], leads_to_folder)? {
+                // It is only another name, as `latest` is, of what the table has anyway.
+                Some(direct) if known.iter().all(|it| direct.contains(it)) => return Ok(Vec::new()),
+                Some(_) => {
+                    let (link, target) = (entry.path(), path.display());
+                    return Err(read_twice(format!(
+                        "{} leads to {target}, in another partition",
+                        link.display()
+                    )));
+                }
+                None => self.has_links.store(true, Relaxed),
+            }
+        }
         if !leads_to_folder {
             return Ok(vec![pin(&path, &metadata, &known)?]);
         }
@@ -100,6 +127,29 @@ impl Walk<'_> {
             return Err(Error::new(SqlState::IO_ERROR, message).with_hint("Remove the link."));
         }
         self.files_in(&[trail, &[path]].concat(), &known)
+    }
+
+    /// What the folders on the way from `root` to `target` say, if a walk gets there without a link.
+    fn known_without_links(
+        &self,
+        target: &Path,
+        root: &Path,
+        is_folder: bool,
+    ) -> Result<Option<Constants>> {
+        let Ok(way) = target.strip_prefix(root) else { return Ok(None) };
+        let (search, mut folder, mut known) =
+            (self.search.unpruned(), root.to_owned(), Constants::default());
+        for step in way {
+            let (name, parent) = (step.to_string_lossy(), || folder.display().to_string());
+            let inside = match is_folder || folder.join(step) != target {
+                true => search.enter(&known, &parent, &name)?,
+                false => search.is_data(&parent, &name)?.then_some(known),
+            };
+            let Some(inside) = inside else { return Ok(None) };
+            known = inside;
+            folder.push(step);
+        }
+        Ok(Some(known))
     }
 
     /// Links can make a few folders into billions of paths, or into one of any length.
@@ -115,6 +165,12 @@ impl Walk<'_> {
             "Links may give a folder {MOST_WAYS} paths, each through {DEEPEST_LINK} folders."
         )))
     }
+}
+
+fn read_twice(message: String) -> Error {
+    Error::new(SqlState::WRONG_OBJECT_TYPE, message)
+        .with_detail("Its rows would be read twice.")
+        .with_hint("Remove the link, or start its name with \".\" to skip it.")
 }
 
 /// All but the parts of an unfinished export.

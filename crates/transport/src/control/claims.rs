@@ -1,12 +1,15 @@
-//! One worker to a disk. A folder that was copied has the id of its original, and what a worker says
-//! of the one would be believed of the other.
+//! One worker to a disk, and one to a name.
+//!
+//! A folder that was copied has the id of its original, and what a worker says of the one would be
+//! believed of the other. The catalog's replicas go by name, so namesakes would be one replica.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pivotwell_protocol::{DiskId, Hello};
+use tonic::Status;
 
 /// After this silence a worker may come back at another address, though its stream has not ended.
 const SILENCE_BEFORE_A_MOVE: Duration = Duration::from_secs(3);
@@ -17,6 +20,8 @@ pub struct Claims(Arc<Mutex<HashMap<DiskId, Claimant>>>);
 struct Claimant {
     hello: Arc<Hello>,
     heard_at: Instant,
+    /// Those whose refusal has been logged. They call several times a second.
+    namesakes: HashSet<DiskId>,
 }
 
 /// It lasts as long as the worker's stream.
@@ -26,27 +31,41 @@ pub struct Claim {
 }
 
 impl Claims {
-    /// Fails, with the reason, while another worker has the disk's id.
-    pub fn claim(&self, hello: &Hello) -> Result<Claim, String> {
+    /// Fails while another worker has the disk's id, or the name.
+    pub fn claim(&self, hello: &Hello) -> Result<Claim, Status> {
         let mut claimants = self.0.lock();
-        if let Some(Claimant { hello: other, heard_at }) = claimants.get(&hello.disk.id) {
-            let has_moved = other.name == hello.name && heard_at.elapsed() > SILENCE_BEFORE_A_MOVE;
-            if other.address != hello.address && !has_moved {
-                return Err(format!(
-                    "{} at {} has the disk {}, so one of the two folders is a copy",
-                    other.name, other.address, hello.disk.id
-                ));
-            }
+        let is_in_the_way = |other: &Claimant| {
+            let has_moved =
+                other.hello.name == hello.name && other.heard_at.elapsed() > SILENCE_BEFORE_A_MOVE;
+            other.hello.address != hello.address && !has_moved
+        };
+        if let Some(other) = claimants.get(&hello.disk.id).filter(|it| is_in_the_way(it)) {
+            return Err(Status::already_exists(format!(
+                "{} at {} has the disk {}, so one of the two folders is a copy",
+                other.hello.name, other.hello.address, hello.disk.id
+            )));
         }
-        let hello = Arc::new(hello.clone());
-        claimants
-            .insert(hello.disk.id, Claimant { hello: hello.clone(), heard_at: Instant::now() });
+        let namesake = claimants.values_mut().find(|it| it.hello.name == hello.name);
+        if let Some(other) = namesake.filter(|it| is_in_the_way(it)) {
+            let refusal = format!(
+                "the worker at {} is named {} too, and each needs a --name of its own",
+                other.hello.address, hello.name
+            );
+            if other.namesakes.insert(hello.disk.id) {
+                tracing::warn!(address = hello.address, refusal, "refused a worker");
+            }
+            return Err(Status::unavailable(refusal));
+        }
+        claimants.retain(|_, other| other.hello.name != hello.name);
+        let (hello, heard_at) = (Arc::new(hello.clone()), Instant::now());
+        let claimant = Claimant { hello: hello.clone(), heard_at, namesakes: HashSet::new() };
+        claimants.insert(hello.disk.id, claimant);
         Ok(Claim { claims: self.clone(), hello })
     }
 }
 
 impl Claim {
-    /// The worker has spoken. Says whether the disk is still its own.
+    /// The worker has spoken. Says whether the disk and the name are still its own.
     pub fn renew(&self) -> bool {
         let mut claimants = self.claims.0.lock();
         let own = claimants.get_mut(&self.hello.disk.id).filter(|it| self.is(it));

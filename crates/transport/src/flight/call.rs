@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use pivotwell_exchange::Frame;
 
-use super::client::{Client, Hop, Trouble};
+use super::client::{Client, Hop, OnSilence, Trouble};
 use super::detours::Way;
 use super::{QueryTraffic, Wanted};
 
@@ -98,13 +98,18 @@ impl Call {
             None => {
                 let hop = match &self.via {
                     None => {
-                        Hop::open(&self.client, &self.holder, self.ticket.clone(), true).await?
+                        let on_silence = match self.traffic {
+                            Some(_) => OnSilence::DetourOrWait,
+                            None => OnSilence::Detour,
+                        };
+                        Hop::open(&self.client, &self.holder, self.ticket.clone(), on_silence)
+                            .await?
                     }
                     Some(via) => {
                         self.traffic.iter().for_each(|traffic| traffic.note_detour());
                         let (to, ticket) = (self.holder.clone(), self.ticket.clone());
                         let ticket = Wanted::Forward { to, ticket }.encode();
-                        Hop::open(&self.client, via, ticket, false).await?
+                        Hop::open(&self.client, via, ticket, OnSilence::Fail).await?
                     }
                 };
                 self.hop.insert((hop, Prefix::default()))

@@ -55,6 +55,8 @@ pub struct Client {
     pub(super) forwarded: Arc<AtomicU64>,
     /// The holders that readers have found to lag, with when they last said so.
     slow_sources: Arc<Mutex<HashMap<(QueryId, String), Instant>>>,
+    /// The silent holders that a coordinator expects back, with when it last said so.
+    awaited: Arc<Mutex<HashMap<String, Instant>>>,
     pub traffic: Arc<Traffic>,
 }
 
@@ -64,8 +66,17 @@ impl Client {
         let (connections, links, forwarded, slow_sources): (Arc<Connections>, _, _, _) =
             Default::default();
         sockets.spawn(close_idle(Arc::downgrade(&connections)));
-        let (most_connections, traffic) = (usize::MAX, Arc::default());
-        Self { sockets, connections, most_connections, links, forwarded, slow_sources, traffic }
+        let (most_connections, (awaited, traffic)) = (usize::MAX, Default::default());
+        Self {
+            sockets,
+            connections,
+            most_connections,
+            links,
+            forwarded,
+            slow_sources,
+            awaited,
+            traffic,
+        }
     }
 
     pub fn counting(self, traffic: Arc<Traffic>) -> Self {
@@ -83,6 +94,17 @@ impl Client {
         let mut slow_sources = self.slow_sources.lock();
         slow_sources.retain(|_, said_at| said_at.elapsed() < 3 * INTERVAL);
         slow_sources.keys().filter(|(_, holder)| !self.is_doubted(holder)).cloned().collect()
+    }
+
+    /// For one more patience, no read of outputs gives `holder` up for its silence.
+    pub fn await_holder(&self, holder: String) {
+        let mut awaited = self.awaited.lock();
+        awaited.retain(|_, said_at| said_at.elapsed() < socket::patience());
+        awaited.insert(holder, Instant::now());
+    }
+
+    fn awaited_at(&self, holder: &str) -> Option<Instant> {
+        self.awaited.lock().get(holder).copied()
     }
 
     pub fn forwarded_bytes(&self) -> u64 {
@@ -110,8 +132,9 @@ impl Client {
                 tokio::time::sleep(INTERVAL / 2).await;
             }
         };
-        let answer =
-            async { Hop::open(self, peer, Wanted::Ping.encode(), false).await?.end().await };
+        let answer = async {
+            Hop::open(self, peer, Wanted::Ping.encode(), OnSilence::Fail).await?.end().await
+        };
         tokio::select! {
             answer = answer => answer,
             () = heard => Ok(()),
@@ -119,7 +142,10 @@ impl Client {
     }
 
     pub(super) async fn ping_through(&self, via: &str, peer: &str) -> Result<(), Trouble> {
-        Hop::open(self, via, Wanted::Reach(peer.to_owned()).encode(), false).await?.end().await
+        Hop::open(self, via, Wanted::Reach(peer.to_owned()).encode(), OnSilence::Fail)
+            .await?
+            .end()
+            .await
     }
 
     pub(super) fn connected(&self) -> Vec<String> {
@@ -210,7 +236,8 @@ impl Remote for Client {
             let client = client.clone();
             async move {
                 if !client.is_doubted(&holder)
-                    && let Ok(hop) = Hop::open(&client, &holder, Wanted::Ping.encode(), true).await
+                    && let Ok(hop) =
+                        Hop::open(&client, &holder, Wanted::Ping.encode(), OnSilence::Detour).await
                 {
                     drop(hop.end().await);
                 }
@@ -232,6 +259,17 @@ struct Watch {
     connection: Connection,
     /// After so much silence, it is given up for any detour that has been found.
     detour_after: Option<Duration>,
+    on_silence: OnSilence,
+}
+
+/// What a hop does about a peer that says nothing.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum OnSilence {
+    Fail,
+    /// It casts doubt on the link first, and takes any detour.
+    Detour,
+    /// The same, and it does not fail while the peer is awaited. An output has no other holder to turn to.
+    DetourOrWait,
 }
 
 #[derive(Debug, derive_more::Display)]
@@ -253,18 +291,23 @@ pub(super) enum Trouble {
 }
 
 impl Hop {
-    /// If it `may_detour`, silence casts doubt on the link.
     pub async fn open(
         client: &Client,
         peer: &str,
         ticket: Bytes,
-        may_detour: bool,
+        on_silence: OnSilence,
     ) -> Result<Self, Trouble> {
         let connection = client.connection(peer).map_err(Trouble::Broken)?;
         let mut flight = FlightServiceClient::new(connection.clone())
             .max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let detour_after = may_detour.then_some(DOUBT_AFTER);
-        let watch = Watch { client: client.clone(), peer: peer.into(), connection, detour_after };
+        let detour_after = (on_silence != OnSilence::Fail).then_some(DOUBT_AFTER);
+        let watch = Watch {
+            client: client.clone(),
+            peer: peer.into(),
+            connection,
+            detour_after,
+            on_silence,
+        };
         let messages = watch.wait(flight.do_get(Ticket::new(ticket))).await?.into_inner();
         Ok(Self { watch, messages })
     }
@@ -290,10 +333,11 @@ impl Watch {
     /// Waits for `answer` for as long as the peer is heard from. Intervals without a byte are
     /// counted, not timed, so that a pause of this process is not blamed on the peer.
     async fn wait<T>(&self, answer: impl Future<Output = Result<T, Status>>) -> Result<T, Trouble> {
-        let Self { client, peer, connection, detour_after } = self;
+        let Self { client, peer, connection, detour_after, on_silence } = self;
         let mut answer = std::pin::pin!(answer);
         let arrivals = || connection.arrivals.load(Ordering::Relaxed);
-        let (mut silence, mut since) = (Duration::ZERO, Instant::now());
+        let (mut silence, mut excused, mut since) =
+            (Duration::ZERO, Duration::ZERO, Instant::now());
         let trouble = loop {
             let before = arrivals();
             let interval = {
@@ -307,7 +351,7 @@ impl Watch {
                 }
                 Ok(Err(status)) => break Trouble::Broken(reason_for(&status)),
                 Err(_) if arrivals() != before => {
-                    (silence, since) = (Duration::ZERO, Instant::now())
+                    (silence, excused, since) = (Duration::ZERO, Duration::ZERO, Instant::now())
                 }
                 Err(_) => silence += INTERVAL,
             }
@@ -319,7 +363,12 @@ impl Watch {
             {
                 return Err(Trouble::Overtaken(via));
             }
-            if silence >= socket::patience() {
+            let said_at =
+                client.awaited_at(peer).filter(|_| *on_silence == OnSilence::DetourOrWait);
+            if let Some(said_at) = said_at.filter(|&it| it > since) {
+                (excused, since) = (silence, said_at);
+            }
+            if silence >= excused + socket::patience() {
                 break Trouble::Silent(since);
             }
         };

@@ -55,7 +55,7 @@ pub(super) fn frames(
     replies.enumerate().map(seal).map_err(refusal)
 }
 
-fn no_answer(reason: impl ToString) -> Error {
+pub(super) fn no_answer(reason: impl ToString) -> Error {
     Error::new(SqlState::CONNECTION_FAILURE, reason.to_string())
 }
 

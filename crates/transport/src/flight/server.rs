@@ -107,6 +107,11 @@ impl Server {
     }
 }
 
+/// What a call for stored files fails with if its worker answers, and its disk does not.
+pub fn stuck() -> pivotwell_protocol::Error {
+    files::no_answer(format!("it read nothing in {STUCK:?}"))
+}
+
 pub(super) fn refusal(reason: impl std::fmt::Display) -> Status {
     Trouble::Refused(reason.to_string()).pass_on()
 }
@@ -154,7 +159,7 @@ fn kept_alive(
             {
                 Ok(frame) => (frame?.map(message), Duration::ZERO),
                 Err(_) if idle < STUCK => (Ok(FlightData::default()), idle + KEEP_ALIVE_INTERVAL),
-                Err(_) => (Err(refusal(format!("it read nothing in {STUCK:?}"))), idle),
+                Err(_) => (Err(refusal(stuck().message)), idle),
             };
             Some((message, (frames, idle)))
         });

@@ -240,6 +240,23 @@ async fn a_reply_that_queues_behind_another_on_a_slow_link_is_not_silence() {
 }
 
 #[tokio::test]
+async fn n14_a_read_waits_for_a_silent_holder_only_while_it_is_told_to() {
+    let pair = Pair::new(10).await;
+    for link_afterwards in [Link::Open, Link::Paused] {
+        pair.link.send_replace(Link::Paused);
+        let reminding = async {
+            for _ in 0..30 {
+                pair.client.await_holder(pair.manifest.holders[0].clone());
+                tokio::time::sleep(socket::patience() / 20).await;
+            }
+            pair.link.send_replace(link_afterwards);
+        };
+        let (read, ()) = tokio::join!(pair.read(), reminding);
+        assert_eq!(read.is_ok(), link_afterwards == Link::Open);
+    }
+}
+
+#[tokio::test]
 async fn a_connection_that_breaks_in_mid_reply_is_no_end_of_it() {
     let pair = Pair::new(MANY).await;
     assert!(pair.read_through(Link::Broken).await.is_err());

@@ -151,6 +151,7 @@ impl Governor {
         if wanted == Company::Alone
             && let Ok(permit) = tokio::time::timeout(PATIENCE, all).await
         {
+            process::await_freed_pages();
             process::forget_code();
             return (Company::Alone, permit);
         }

@@ -1,9 +1,13 @@
 //! Finds the types of the parameters that were given none.
 //!
-//! As in PostgreSQL, the first use that calls for a type decides: that of `WITH`, then of `FROM`,
-//! then in the order of the text. The column that an `INSERT` stores it in comes last.
+//! As in PostgreSQL, the first use that calls for a type decides, in the [`order`] of analysis.
+//! The column that an `INSERT` stores it in comes last.
 //!
 //! Its later uses have that type, and may give it to other parameters. So there can be several rounds.
+//! A parameter that turns out to be a text then gets its [`text_type`].
+
+mod order;
+mod text_type;
 
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
@@ -12,18 +16,24 @@ use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::sql::sqlparser::ast::{
     self, Expr, FunctionArg, FunctionArgExpr, SelectItem, SetExpr, VisitorMut,
 };
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
 use pivotwell_dialect::{BaseType, ParameterTypes, SqlType, call};
 use pivotwell_protocol::{Error, Result, SqlState};
-use pivotwell_visit::{VisitMut, visit_expressions};
+use pivotwell_visit::{VisitMut, visit_expressions, visit_relations};
 
+use self::text_type::TextInference;
 use super::{
     Parameter, Purpose, Value, cast, escape_of, frames, index, parameter, placeholder, plain_type,
     rewrite, sql_type, texts,
 };
 
+/// A column that a statement fills: how it is held, and its declared type.
+pub type StoredColumn = (DataType, BaseType);
+
 /// One placeholder in the text.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Use {
     parameter: usize,
     /// What it is called in the query that is planned.
@@ -40,6 +50,12 @@ struct Use {
     is_distance: bool,
     /// Which type of text it is, in a place that the plan no longer shows.
     text_type: Option<BaseType>,
+    /// It is a whole select item or window key, and so `text` unless a set operation says otherwise.
+    is_item: bool,
+    /// It is the operand of `IS NULL`, which calls for no type.
+    is_null_test: bool,
+    /// See [`order::NumberedUse`].
+    waits_for_next: bool,
 }
 
 /// Gives each use a name of its own, so that each is typed by itself.
@@ -60,19 +76,16 @@ pub async fn infer<Typing: Future<Output = Result<ParameterTypes>>>(
     query: Box<ast::Query>,
     written: &ast::Query,
     parameters: &mut [Parameter],
-    columns: &[DataType],
+    columns: &[StoredColumn],
     types_in: impl Fn(Box<ast::Query>) -> Typing,
 ) -> Result<Vec<Result<DataType>>> {
-    let mut described = Vec::new();
+    let untyped = parameters.iter().positions(|it| it.data_type.is_none()).collect_vec();
+    let (mut described, mut are_texts_alike) = (Vec::new(), false);
     for round in 0..MOST_ROUNDS {
         let (query, mut uses) = with_open_uses(query.clone(), parameters, columns)?;
         let repeated = uses.0.iter().map(|it| it.parameter).duplicates().collect_vec();
-        let mut found = types_in(uses.spelled(query.clone())?).await;
-        if found.is_err() && !repeated.is_empty() {
-            // `GROUP BY` must have the same expression as the select list.
-            uses.0.iter_mut().for_each(|it| it.name = format!("${}", it.parameter + 1));
-            found = types_in(uses.spelled(query.clone())?).await;
-        }
+        let (mut found, _) = uses.types_in(&query, &types_in).await?;
+        are_texts_alike = found.as_ref().is_ok_and(|it| !it.texts_differ);
         if found.is_err() && !repeated.is_empty() {
             // A later use may make no sense without the type, as `$1 + interval '1 day'`.
             found = types_in(uses.spelled(without_later_uses(query, &uses))?).await;
@@ -96,6 +109,14 @@ pub async fn infer<Typing: Future<Output = Result<ParameterTypes>>>(
             break;
         }
     }
+    let is_text = |it: &DataType| SqlType::held_as(it).base == BaseType::Text;
+    let text = |at: usize| Some((at, described.get(at)?.clone().ok().filter(is_text)?));
+    let texts: HashMap<_, _> = untyped.into_iter().filter_map(text).collect();
+    if !are_texts_alike && !texts.is_empty() {
+        TextInference { query: &query, written, columns, texts, types_in }
+            .settle(parameters)
+            .await?;
+    }
     Ok(described)
 }
 
@@ -103,17 +124,9 @@ pub async fn infer<Typing: Future<Output = Result<ParameterTypes>>>(
 fn with_open_uses(
     mut query: Box<ast::Query>,
     parameters: &[Parameter],
-    columns: &[DataType],
+    columns: &[StoredColumn],
 ) -> Result<(Box<ast::Query>, Uses)> {
     frames::bind(&mut query, parameters, Purpose::Typing)?;
-    if parameters.iter().any(is_varchar) {
-        // An array's other items take the type of a `varchar`, which a bare constant would hide.
-        rewrite(&mut query, |expr| {
-            let Expr::Array(array) = expr else { return Ok(()) };
-            let declared = |it: &&mut Expr| matches!(parameter(it, parameters), Ok(Some(it)) if is_varchar(it));
-            texts::bind(array.elem.iter_mut().filter(declared).collect(), parameters)
-        })?;
-    }
     rewrite(&mut query, |expr| {
         if let Some(bound) = parameter(expr, parameters)?.filter(|it| it.data_type.is_some()) {
             let has_no_literal = matches!(bound.value, Value::JustAbove(_));
@@ -121,14 +134,42 @@ fn with_open_uses(
         }
         Ok(())
     })?;
-    let mut uses = Uses::default();
-    let _ = query.visit(&mut uses);
+    let numbered = order::number_uses(&mut query).into_iter().enumerate();
+    let uses = numbered.map(|(number, order::NumberedUse { parameter, waits_for_next })| Use {
+        parameter,
+        name: format!("${}", number + 1),
+        waits_for_next,
+        ..Use::default()
+    });
+    let mut uses = Uses(uses.collect());
     uses.note_columns(&query, columns);
+    let _ = query.visit(&mut uses);
     Ok((query, uses))
 }
 
-fn is_varchar(parameter: &Parameter) -> bool {
-    parameter.text_type == Some(BaseType::Varchar)
+/// The planner drops a `WITH` query that nothing reads, but its uses decide types too. So this reads it.
+fn read_unused_with_queries(query: &mut ast::Query) -> Option<()> {
+    let with = query.with.as_ref()?;
+    let is_use = |it: &Expr| number_of(it).map_or(ControlFlow::Continue(()), ControlFlow::Break);
+    visit_expressions(&with.cte_tables, is_use).break_value()?;
+    // Each `WITH` query has a name of its own by now.
+    let mut unused = with.cte_tables.iter().map(|it| it.alias.name.to_string()).collect_vec();
+    let _ = visit_relations(query, |read| {
+        unused.retain(|name| *name != read.to_string());
+        ControlFlow::<()>::Continue(())
+    });
+    unused.first()?;
+    let tests = unused.iter().map(|name| format!("EXISTS (SELECT 1 FROM {name})")).join(" AND ");
+    let sql = format!("SELECT * FROM (SELECT 1) AS body WHERE {tests}");
+    let mut outer = Parser::new(&GenericDialect).try_with_sql(&sql).ok()?.parse_query().ok()?;
+    let SetExpr::Select(select) = &mut *outer.body else { return None };
+    let ast::TableFactor::Derived { subquery, .. } = &mut select.from[0].relation else {
+        return None;
+    };
+    outer.with = query.with.take();
+    std::mem::swap(&mut **subquery, query);
+    *query = *outer;
+    Some(())
 }
 
 fn unbracketed(mut expr: &Expr) -> &Expr {
@@ -175,6 +216,11 @@ fn without_later_uses(mut query: Box<ast::Query>, uses: &Uses) -> Box<ast::Query
     let first = (0..uses.0.len()).unique_by(|&number| uses.0[number].parameter).collect();
     let _ = query.visit(&mut Pruning { first, met: (0, 0), before: Vec::new() });
     query
+}
+
+/// What stands for the use at this position among the [`Uses`].
+fn numbered(number: usize) -> Expr {
+    Expr::value(ast::Value::Placeholder(format!("{NAMED}{number}")))
 }
 
 /// Its position among the [`Uses`], if it is one.
@@ -252,23 +298,11 @@ fn settle(
         }
     };
     let (stored, computed): (Vec<_>, Vec<_>) = uses.iter().partition(|it| it.stored_as.is_some());
-    if parameter.data_type.is_none()
-        && let Some(own) = computed.iter().find_map(|it| demanded(it))
-    {
-        let text_type = |it: &Use| it.text_type.or(found.text_types.get(&it.name).copied());
-        let first = computed.iter().find(|it| text_type(it).is_some() || demanded(it).is_some());
-        // An earlier use that typing cannot read may have made it a `char(n)`.
-        let is_certain = computed.first().is_some_and(|it| text_type(it).is_some());
-        let is_text = SqlType::held_as(&own).base == BaseType::Text;
-        parameter.text_type = first.filter(|_| is_text).and_then(|first| match text_type(first)? {
-            BaseType::Char => Some(BaseType::Char),
-            // A quoted constant is read the same, unless another use or the syntax misleads it.
-            BaseType::Text if is_certain && (uses.len() > 1 || first.text_type.is_some()) => {
-                Some(BaseType::Text)
-            }
-            _ => None,
-        });
-        parameter.data_type = Some(own);
+    if parameter.data_type.is_none() {
+        // An earlier use decides even if a quoted constant would do there. A later type could cut the value.
+        let accepted = |it: &Use| of(it, found.accepted.get(&it.name)).filter(|_| !it.is_null_test);
+        let first = computed.iter().find_map(|it| demanded(it).or_else(|| accepted(it)));
+        parameter.data_type = first.filter(|_| computed.iter().any(|it| demanded(it).is_some()));
     }
     if let Some(known) = &parameter.data_type {
         return Ok(known.clone());
@@ -296,7 +330,30 @@ impl Uses {
         self.0.get_mut(number_of(expr)?)
     }
 
-    fn note_columns(&mut self, query: &ast::Query, columns: &[DataType]) {
+    /// Types each use by itself. Failing that, all uses of a parameter share a name, since `GROUP BY` and
+    /// `grouping` must have the select list's very expression. Also says whether they do.
+    async fn types_in<Typing: Future<Output = Result<ParameterTypes>>>(
+        &mut self,
+        query: &ast::Query,
+        types_in: &impl Fn(Box<ast::Query>) -> Typing,
+    ) -> Result<(Result<ParameterTypes>, bool)> {
+        let is_complete =
+            |found: &Result<ParameterTypes>| found.as_ref().is_ok_and(|it| it.is_complete);
+        let apart = types_in(self.spelled(Box::new(query.clone()))?).await;
+        if is_complete(&apart) || self.0.iter().map(|it| it.parameter).all_unique() {
+            return Ok((apart, false));
+        }
+        let shared = |it: &Use| Use { name: format!("${}", it.parameter + 1), ..it.clone() };
+        let mut shared = Self(self.0.iter().map(shared).collect());
+        let together = types_in(shared.spelled(Box::new(query.clone()))?).await;
+        if apart.is_ok() && !is_complete(&together) {
+            return Ok((apart, false));
+        }
+        *self = shared;
+        Ok((together, true))
+    }
+
+    fn note_columns(&mut self, query: &ast::Query, columns: &[StoredColumn]) {
         let cells: Vec<_> = match &*query.body {
             SetExpr::Values(values) => {
                 values.rows.iter().flat_map(|row| row.iter().zip(columns)).collect()
@@ -312,7 +369,7 @@ impl Uses {
                 .collect(),
             _ => Vec::new(),
         };
-        for (mut cell, column) in cells {
+        for (mut cell, (column, base)) in cells {
             let mut is_cast = false;
             while let Expr::Nested(inner) | Expr::Cast { expr: inner, .. } = cell {
                 is_cast |= matches!(cell, Expr::Cast { .. });
@@ -320,6 +377,7 @@ impl Uses {
             }
             if let Some(it) = self.find(cell) {
                 (it.stored_as, it.is_cast) = (Some(column.clone()), is_cast);
+                it.text_type = Some(*base).filter(|it| it.is_text());
             }
         }
     }
@@ -367,8 +425,15 @@ impl Uses {
                 };
                 (operands, SqlType::written(data_type).map(|it| it.base))
             }
+            Expr::IsNull(operand) | Expr::IsNotNull(operand) => {
+                return self
+                    .find(unbracketed(operand))
+                    .into_iter()
+                    .for_each(|it| it.is_null_test = true);
+            }
             _ => return,
         };
+        let own = own.filter(|it| it.is_text());
         for operand in operands {
             self.find(unbracketed(operand)).into_iter().for_each(|it| it.text_type = own);
         }
@@ -376,6 +441,10 @@ impl Uses {
 
     /// No placeholder can be planned in a frame, so one that has any is dropped.
     fn note_frame(&mut self, window: &mut ast::WindowSpec) {
+        // Constant keys are not in the plan either.
+        for key in window.partition_by.iter().chain(window.order_by.iter().map(|it| &it.expr)) {
+            self.find(unbracketed(key)).into_iter().for_each(|it| it.is_item = true);
+        }
         let Some(frame) = &mut window.window_frame else { return };
         let (is_range, mut is_open) = (frame.units == ast::WindowFrameUnits::Range, false);
         for offset in frames::offsets(frame) {
@@ -411,20 +480,16 @@ impl Uses {
 impl VisitorMut for Uses {
     type Break = ();
 
-    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
-        // The visit comes to it again, which would double the work at each level of subqueries.
-        let is_unnamed = |expr: &Expr| match placeholder(expr).and_then(index) {
-            Some(_) => ControlFlow::Break(()),
-            None => ControlFlow::Continue(()),
-        };
-        match visit_expressions(&select.from, is_unnamed) {
-            ControlFlow::Break(()) => select.from.visit(self),
-            none => none,
-        }
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+        read_unused_with_queries(query);
+        ControlFlow::Continue(())
     }
 
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
         frames::named_in(select).for_each(|window| self.note_frame(window));
+        for item in texts::items_of(select) {
+            self.find(unbracketed(item)).into_iter().for_each(|it| it.is_item = true);
+        }
         ControlFlow::Continue(())
     }
 
@@ -460,12 +525,8 @@ impl VisitorMut for Uses {
         self.note_texts(expr);
         frames::window_of(expr).into_iter().for_each(|window| self.note_frame(window));
         escape_of(expr).into_iter().for_each(|it| *it = ast::Value::SingleQuotedString("".into()));
-        if let Some(parameter) = placeholder(expr).and_then(index) {
-            let name = format!("${}", self.0.len() + 1);
-            *expr = Expr::value(ast::Value::Placeholder(format!("{NAMED}{}", self.0.len())));
-            self.0.push(Use { parameter, name, ..Use::default() });
-        } else if let Expr::AnyOp { left, compare_op, right, .. }
-        | Expr::AllOp { left, compare_op, right } = expr
+        if let Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right } =
+            expr
             && let Some(list) = self.find(right)
         {
             list.is_list = true;

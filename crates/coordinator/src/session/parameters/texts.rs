@@ -13,13 +13,14 @@ use pivotwell_protocol::Result;
 
 use super::{Parameter, Value, cast, parameter};
 
-/// The functions whose arguments meet in one type.
-const CHOICES: [&str; 9] = [
+/// The functions whose arguments meet in one type, and `grouping`, whose arguments repeat keys.
+const CHOICES: [&str; 10] = [
     "array_agg",
     "array_append",
     "array_prepend",
     "coalesce",
     "greatest",
+    "grouping",
     "lag",
     "lead",
     "least",
@@ -40,6 +41,7 @@ pub fn cast_if_needed(mut literal: Expr, bound: &Parameter) -> Result<Expr> {
         (_, Expr::Cast { data_type: ast::DataType::Array(_), .. }) => Ok(literal),
         (Some(BaseType::Char), _) => cast(literal, "bpchar"),
         (Some(BaseType::Name), _) => cast(literal, "name"),
+        (Some(BaseType::Byte), _) => cast(literal, "\"char\""),
         _ => Ok(literal),
     }
 }
@@ -93,13 +95,19 @@ pub fn operands_that_meet(expr: &mut Expr) -> Vec<&mut Expr> {
         | Expr::AllOp { left: value, .. }
         | Expr::InSubquery { expr: value, .. } => vec![value],
         Expr::Between { expr, low, high, .. } => vec![expr, low, high],
-        // Several items take the type of what is looked up, as quoted constants do.
+        // Several constants take the type of what is looked up, so a long list of them needs no marks.
         Expr::InList { expr, list, .. } => {
-            let is_equality = list.len() == 1;
-            list.iter_mut().filter(|_| is_equality).chain([&mut **expr]).collect()
+            let are_constants =
+                list.len() > 1 && list.iter().all(|it| matches!(it, Expr::Value(_)));
+            let is_open = matches!(**expr, Expr::Value(_));
+            list.iter_mut().filter(|_| is_open || !are_constants).chain([&mut **expr]).collect()
         }
         Expr::Tuple(items) | Expr::Array(ast::Array { elem: items, .. }) => {
             items.iter_mut().collect()
+        }
+        // A key must be marked as the item is that repeats it.
+        Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {
+            sets.iter_mut().flatten().collect()
         }
         Expr::Case { operand, conditions, else_result, .. } => {
             let compares = operand.is_some();

@@ -117,7 +117,10 @@ static FUNCTIONS: &[Function] = &[
     truth("has_function_privilege", |_| Some(true)),
     truth("pg_has_role", |call| Some(call.snapshot.viewer.identity.admin)),
 
-    text("pg_get_viewdef", |call| Ok(call.relation(0).and_then(|it| it.definition.clone()))),
+    text("pg_get_viewdef", |call| {
+        let Some(view) = call.relation(0).filter(|it| it.is_view) else { return Ok(None) };
+        Ok(call.snapshot.host.tables.view(&view.name)?.map(|it| it.definition.clone()))
+    }),
     text("pg_get_constraintdef", |call| Ok(call.relation(0).and_then(keys::constraint_definition))),
     text("pg_get_indexdef", |call| {
         let column = call.number(1).and_then(|it| it.try_into().ok()).unwrap_or(0);
@@ -210,6 +213,9 @@ fn type_name(oid: i64, modifier: Option<i64>) -> Result<Option<String>> {
         (_, "numeric", Some(size @ 4..)) => {
             Some(format!("numeric({},{})", (size - 4) >> 16, ((size - 4) & 0x7ff ^ 0x400) - 0x400))
         }
+        (_, "bpchar", Some(size @ 5..)) => Some(format!("character({})", size - 4)),
+        // `character` would be read as `character(1)`.
+        (_, "bpchar", Some(_)) => Some(name.into()),
         _ => Some(SQL_NAMES.iter().find(|(own, _)| *own == name).map_or(name, |it| it.1).into()),
     })
 }

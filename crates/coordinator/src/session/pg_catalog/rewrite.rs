@@ -26,6 +26,12 @@ pub struct Named {
     pub(super) functions: Vec<&'static Function>,
 }
 
+impl Named {
+    pub fn function_names(&self) -> impl Iterator<Item = &'static str> {
+        self.functions.iter().map(|function| function.name)
+    }
+}
+
 /// Adds what it names to `named`.
 pub fn rewrite(query: &mut Query, named: &mut Named) {
     let is_empty = |name: &ObjectName| own_name(name).is_some_and(|name| tables::is_empty(&name));

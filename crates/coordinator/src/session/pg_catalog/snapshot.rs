@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
-use pivotwell_catalog::{ColumnRule, Constraints, Views};
+use pivotwell_catalog::{ColumnRule, Constraints};
 use pivotwell_dialect::{CATALOG, SCHEMA, StartTimes, to_error};
 use pivotwell_protocol::{Error, Identity, Result};
 use pivotwell_sql::system::SYSTEM;
@@ -38,8 +38,6 @@ pub struct Viewer {
     pub times: StartTimes,
     /// Whether whoever gets the rows can show each `numeric` with its own trailing zeros.
     pub shows_zeros: bool,
-    /// What views must still be, in a transaction that is repeatable.
-    pub promised_views: Option<Arc<Views>>,
     /// Where `set_config` leaves what the session is to do.
     #[serde(skip)]
     pub assignments: Arc<Mutex<Vec<Assignment>>>,
@@ -59,8 +57,7 @@ pub struct Relation {
     pub name: String,
     pub schema: SchemaRef,
     pub owner: i32,
-    /// A view's query.
-    pub definition: Option<String>,
+    pub is_view: bool,
     pub rows: u64,
     pub bytes: u64,
     /// One for each column of a stored table.
@@ -107,11 +104,14 @@ impl Snapshot {
             added.rules = table.layout.rules.clone();
             added.has_keys = !table.layout.constraints.keys.is_empty();
         }
-        for view in tables.views()?.values().filter(|it| is_readable(&it.name)) {
-            let owner = snapshot.add_role(&view.owner, true);
-            let columns = current_columns(view, &outlines, tables).await?;
-            let added = snapshot.add(NAMESPACES[1], &view.name, columns);
-            (added.owner, added.definition) = (owner, Some(view.definition.clone()));
+        for (name, view) in tables.view_outlines()?.iter().filter(|it| is_readable(it.0)) {
+            let owner = match viewer.identity.may_see_user(&view.owner) {
+                true => snapshot.add_role(&view.owner, true),
+                false => OWNER,
+            };
+            let columns = current_columns(name, view, &outlines, tables).await?;
+            let added = snapshot.add(NAMESPACES[1], name, columns);
+            (added.owner, added.is_view) = (owner, true);
         }
         let by_name: BTreeMap<_, _> = outlines.iter().map(|it| (&it.name, it)).collect();
         let keyed = snapshot.relations.iter().filter(|(_, table)| table.has_keys);
@@ -149,7 +149,7 @@ impl Snapshot {
             name: name.into(),
             schema,
             owner: OWNER,
-            definition: None,
+            is_view: false,
             rows: 0,
             bytes: 0,
             rules: vec![],

@@ -23,7 +23,7 @@ use pivotwell_protocol::{Error, Result};
 use super::snapshot::{NAMESPACES, OWNER, Relation, Snapshot};
 use super::vectors::VECTORS;
 use super::{activity, functions, keys, view};
-use crate::pg_types::{numeric_modifier, postgres_type, type_modifier, type_size};
+use crate::pg_types::{described, numeric_modifier, type_size};
 
 /// Those that are the same in every PostgreSQL.
 const CONSTANT: [&str; 5] = ["pg_am", "pg_get_keywords", "pg_language", "pg_tablespace", "pg_type"];
@@ -232,7 +232,7 @@ fn classes(snapshot: &Snapshot) -> Columns {
     let all = || snapshot.relations.values();
     let kind_and_method = |relation: &Relation| match relation {
         Relation { key: Some(_), .. } => ("i", BTREE),
-        Relation { definition: Some(_), .. } => ("v", 0),
+        Relation { is_view: true, .. } => ("v", 0),
         _ => ("r", HEAP),
     };
     vec![
@@ -256,13 +256,13 @@ fn attributes(snapshot: &Snapshot) -> Columns {
         let relations = snapshot.relations.iter();
         relations.flat_map(|(oid, it)| it.schema.fields().iter().zip(1..).map(|it| (*oid, it)))
     };
-    let types = || all().map(|(_, (field, _))| field.data_type());
+    let types = || all().map(|(_, (field, _))| described(field).0);
     let modifiers =
         all().map(|(_, (field, _))| match SqlType::marked_on(field).map(|it| it.modifier) {
             Some(Modifier::Digits { precision, scale }) if is_number(field.data_type()) => {
                 numeric_modifier(precision, scale)
             }
-            _ => type_modifier(field.data_type()),
+            _ => described(field).1,
         });
     let rules =
         || all().map(|(oid, (_, number))| snapshot.relations[&oid].rules.get(number as usize - 1));
@@ -270,10 +270,10 @@ fn attributes(snapshot: &Snapshot) -> Columns {
         ("attrelid", numbers(all().map(|(oid, _)| oid))),
         ("attname", texts(all().map(|(_, (field, _))| field.name()))),
         ("attnum", numbers(all().map(|(_, (_, number)): (_, (_, i64))| number))),
-        ("atttypid", numbers(types().map(|it| postgres_type(it).oid()))),
+        ("atttypid", numbers(types().map(|it| it.oid()))),
         ("atttypmod", numbers(modifiers)),
-        ("attlen", numbers(types().map(|it| type_size(&postgres_type(it))))),
-        ("attndims", numbers(types().map(|it| postgres_type(it).name().starts_with('_')))),
+        ("attlen", numbers(types().map(|it| type_size(&it)))),
+        ("attndims", numbers(types().map(|it| it.name().starts_with('_')))),
         ("attnotnull", numbers(rules().map(|rule| rule.is_some_and(|it| it.required)))),
         ("atthasdef", numbers(rules().map(|rule| rule.is_some_and(|it| it.default.is_some())))),
         ("attstorage", texts(["p"])),

@@ -61,7 +61,10 @@ SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname
        a.attname AS column_name, a.attnum::int AS ordinal_position, d.adbin AS column_default,
        CASE WHEN a.attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
        CASE WHEN a.attndims > 0 THEN 'ARRAY' ELSE format_type(t.oid, NULL) END AS data_type,
-       NULL::int AS character_maximum_length, NULL::int AS character_octet_length,
+       CASE WHEN t.typname = 'bpchar' THEN nullif(a.atttypmod, -1) - 4
+            END::int AS character_maximum_length,
+       CASE WHEN t.typname = 'bpchar' THEN (nullif(a.atttypmod, -1) - 4) * 4
+            END::int AS character_octet_length,
        CASE t.typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64
             WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
             WHEN 'numeric' THEN nullif(a.atttypmod, -1) / 65536 END::int AS numeric_precision,

@@ -9,13 +9,12 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::{DFSchema, ScalarValue, TableReference};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Operator};
+use datafusion::logical_expr::{BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator};
 use pivotwell_dialect::{PROVISIONAL_NUMERIC, holds_plain_numeric};
 use pivotwell_runtime::numerics::{Rounding, USUAL_SCALE};
 
-/// The functions that make new decimals, the first of them for `*`. Any other is taken to pass its arguments on.
-const COMPUTING: [&str; 22] = [
-    "checked_mul",
+/// The functions that make new decimals. Any other is taken to pass its arguments on.
+const COMPUTING: [&str; 21] = [
     "avg",
     "mean",
     "median",
@@ -42,12 +41,25 @@ const COMPUTING: [&str; 22] = [
 /// Where a column's values come from. Of several sources that it chooses among, the greatest counts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Origin {
-    /// It has too few decimals for rounding to matter, or is a float.
-    Short,
-    /// A product, a quotient or the like, or a sum that has one.
+    /// It has at most so many decimals, which are too few for rounding to matter.
+    Short(i8),
+    /// A product of fractions, a quotient or the like, or a sum that has one.
     Computed,
     /// From a table, a constant or a parameter. Also whatever this module cannot trace.
     Given,
+}
+
+impl Origin {
+    const WHOLE: Self = Self::Short(0);
+
+    /// A whole factor makes no new decimals, so the other's are still those that were stored.
+    fn times(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::WHOLE, own) | (own, Self::WHOLE) => own,
+            (Self::Short(a), Self::Short(b)) if a + b <= USUAL_SCALE => Self::Short(a + b),
+            _ => Self::Computed,
+        }
+    }
 }
 
 /// One for each column of a plan as it was written.
@@ -85,7 +97,7 @@ fn origins(plan: &LogicalPlan) -> Vec<Origin> {
                 Some(at) => inputs.of_nth(&it.aggr_expr, at),
                 None => {
                     let keys = grouping_set_to_exprlist(&it.group_expr).unwrap_or_default();
-                    keys.get(at).map_or(Origin::Short, |key| inputs.of(key))
+                    keys.get(at).map_or(Origin::WHOLE, |key| inputs.of(key))
                 }
             }
         }
@@ -117,12 +129,13 @@ impl Inputs<'_> {
     }
 
     fn of_any<'a>(&self, choices: impl IntoIterator<Item = &'a Expr>) -> Origin {
-        choices.into_iter().map(|it| self.of(it)).max().unwrap_or(Origin::Short)
+        choices.into_iter().map(|it| self.of(it)).max().unwrap_or(Origin::WHOLE)
     }
 
     fn of_call(&self, name: &str, arguments: &[Expr]) -> Origin {
-        match name {
-            "count" => Origin::Short,
+        match (name, arguments) {
+            ("count" | "signum" | "ceil" | "floor", _) | ("round" | "trunc", [_]) => Origin::WHOLE,
+            ("checked_mul", [left, right, ..]) => self.of(left).times(self.of(right)),
             _ if COMPUTING.contains(&name) => Origin::Computed,
             _ => self.of_any(arguments),
         }
@@ -131,6 +144,11 @@ impl Inputs<'_> {
     #[recursive::recursive]
     fn of(&self, expr: &Expr) -> Origin {
         match expr {
+            Expr::BinaryExpr(BinaryExpr { op: Operator::Divide, .. }) | Expr::ScalarFunction(_)
+                if self.0.iter().any(|it| expr.get_type(it.0).is_ok_and(|it| it.is_integer())) =>
+            {
+                Origin::WHOLE
+            }
             Expr::Column(it) => {
                 self.of_column(it.relation.as_ref(), &it.name).unwrap_or(Origin::Given)
             }
@@ -141,7 +159,8 @@ impl Inputs<'_> {
             Expr::Cast(it) => self.of(&it.expr).min(of_type(it.field.data_type())),
             Expr::TryCast(it) => self.of(&it.expr).min(of_type(it.field.data_type())),
             Expr::BinaryExpr(it) => match (it.op, [self.of(&it.left), self.of(&it.right)]) {
-                (Operator::Multiply | Operator::Divide, _) => Origin::Computed,
+                (Operator::Multiply, [left, right]) => left.times(right),
+                (Operator::Divide, _) => Origin::Computed,
                 (Operator::Plus | Operator::Minus, both) if both.contains(&Origin::Computed) => {
                     Origin::Computed
                 }
@@ -169,8 +188,12 @@ fn of_type(data_type: &DataType) -> Origin {
         DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale) if scale > USUAL_SCALE => {
             Origin::Given
         }
-        DataType::Null | DataType::Boolean => Origin::Short,
-        _ if data_type.is_primitive() => Origin::Short,
+        DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale) => {
+            Origin::Short(scale.max(0))
+        }
+        DataType::Null | DataType::Boolean => Origin::WHOLE,
+        _ if data_type.is_integer() => Origin::WHOLE,
+        _ if data_type.is_primitive() => Origin::Short(USUAL_SCALE),
         _ => Origin::Given,
     }
 }
@@ -182,8 +205,11 @@ fn of_constant(value: &ScalarValue) -> Origin {
         digits == 0 || digits <= USUAL_SCALE as usize && !text.contains(['e', 'E'])
     };
     match value.try_as_str().flatten() {
-        Some(text) if is_short(text) => Origin::Short,
-        _ if value.is_null() => Origin::Short,
+        Some(text) if is_short(text) => {
+            let decimals = text.bytes().skip_while(|it| *it != b'.').filter(u8::is_ascii_digit);
+            Origin::Short(decimals.count() as i8)
+        }
+        _ if value.is_null() => Origin::WHOLE,
         _ => of_type(&value.data_type()),
     }
 }

@@ -54,7 +54,13 @@ impl Request {
             Kind::Insert(insertion, query) => {
                 let rows = Some(self.assigned(&insertion, query).await?.into());
                 let layout = insertion.layout;
-                Ok(Some(SentWrite { creates: None, layout, rows, if_not_exists: false }))
+                Ok(Some(SentWrite {
+                    creates: None,
+                    layout,
+                    rows,
+                    if_not_exists: false,
+                    views: self.views.clone(),
+                }))
             }
         }
     }
@@ -74,7 +80,13 @@ impl Request {
         )?;
         pivotwell_dialect::set_time_zone(&mut state, zone);
         let rows = Some(self.lower_into(&insertion, state, files).await?.into());
-        Ok(SentWrite { creates: None, layout: insertion.layout, rows, if_not_exists: false })
+        Ok(SentWrite {
+            creates: None,
+            layout: insertion.layout,
+            rows,
+            if_not_exists: false,
+            views: self.views.clone(),
+        })
     }
 
     async fn plan_creation(
@@ -112,7 +124,7 @@ impl Request {
         let creates =
             Some(NewTable { definition, replace, keeps_copies: creation.copies.is_none() });
         let rows = rows.map(Into::into);
-        Ok(Some(SentWrite { creates, layout, rows, if_not_exists }))
+        Ok(Some(SentWrite { creates, layout, rows, if_not_exists, views: self.views.clone() }))
     }
 
     async fn assigned(&mut self, insertion: &Insertion, query: Box<ast::Query>) -> Result<Lowered> {

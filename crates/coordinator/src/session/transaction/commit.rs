@@ -8,12 +8,14 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use itertools::Itertools;
-use pivotwell_catalog::{Scope, Table, conflict, is_conflict, keys_conflict};
+use pivotwell_catalog::{KeysInDoubt, Scope, Table, conflict, is_conflict, keys_conflict};
 use pivotwell_dialect::{SCHEMA, quote_identifier};
 use pivotwell_protocol::{Error, Result, SqlState, Term};
 
 use super::Kind;
 use super::remaking::Suspects;
+use crate::session::merging::AUTHOR;
+use crate::session::query::APPLICATION;
 use crate::session::statement::Command;
 use crate::session::{Outcome, Parameter, Session, Statement};
 use crate::storage::lost_file;
@@ -22,6 +24,9 @@ use crate::storage::lost_file;
 const MOST_TRIES: u32 = 100;
 /// Of one that replaces a table with what it reads of it, and so writes all of it each time.
 const MOST_TRIES_TO_REPLACE: u32 = 8;
+/// How long other writes to a table wait at first for one that checks its keys again.
+const SHORTEST_TURN: Duration = Duration::from_secs(2);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
 
 impl Session {
     /// Runs a statement in the open transaction, or in a new one. One that makes the only change
@@ -33,8 +38,10 @@ impl Session {
         is_last: bool,
     ) -> Result<Outcome> {
         let is_control = matches!(statement.command, Command::Transaction(_));
-        let is_alone =
-            is_last && !is_control && !self.in_transaction() && !self.has_uncommitted_changes();
+        // Its own commit also serves the statements before it that found nothing to do.
+        let is_first_change = !self.has_uncommitted_changes()
+            || statement.is_transactional_write() && self.tables().catalog().is_idle();
+        let is_alone = is_last && !is_control && !self.in_transaction() && is_first_change;
         match &mut self.transaction {
             Some(open) => open.times.statement = chrono::Utc::now(),
             None => self.begin_implicitly(),
@@ -56,6 +63,9 @@ impl Session {
                 Ok(outcome) => self.apply_assignments(&statement.command, outcome).await,
                 failed => failed,
             };
+            if outcome.is_ok() && statement.is_transactional_write() {
+                outcome = self.commit_even_if_idle().await.and(outcome);
+            }
             let write = self.unrecorded.take();
             let is_done = matches!(outcome, Ok(Outcome::Done(_)));
             let commits = is_done && is_last && !self.in_transaction();
@@ -66,7 +76,7 @@ impl Session {
                 // A request to cancel may have come while it could not be interrupted.
                 outcome = self.interrupt.guard(std::future::ready(outcome)).await;
             }
-            let creates = write.as_ref().is_none_or(|it| it.creates);
+            let creates = write.as_ref().is_some_and(|it| it.creates);
             match write {
                 // A commit has itself told the history that the query finished.
                 Some(write) if commits => drop(write.record(outcome.as_ref().err()).await),
@@ -74,6 +84,7 @@ impl Session {
                     if let Some(transaction) = self.transaction.as_mut().filter(|_| outcome.is_ok())
                     {
                         transaction.uncommitted.terms.push(write.record.owned.term);
+                        transaction.tables.catalog().note_uncommitted(write.record.owned.term);
                     }
                     let recorded = write.record_or_fail(outcome.as_ref().err()).await;
                     outcome = outcome.and_then(|it| recorded.map(|()| it));
@@ -102,6 +113,15 @@ impl Session {
         }
     }
 
+    /// A statement that finds nothing to do, as with `IF EXISTS`, vouches for another's change.
+    async fn commit_even_if_idle(&self) -> Result<()> {
+        let catalog = self.tables().catalog().clone();
+        match catalog.has_changes() {
+            true => Ok(()),
+            false => self.engine.threads.finish(async move { catalog.note_idle_statement() }).await,
+        }
+    }
+
     /// Ends the transaction, also if it cannot commit.
     pub(super) async fn commit(&mut self) -> Result<()> {
         let outcome = self.try_to_commit(None).await;
@@ -124,6 +144,7 @@ impl Session {
             transaction.uncommitted.terms = writes.unwrap_or_default();
         }
         outcome?;
+        self.admission.follow(self.tables().catalog().new_verifier_of(&self.identity.name));
         self.end_transaction(true).await;
         if has_changes {
             // The next round takes up new limits if this cannot.
@@ -156,27 +177,55 @@ impl Session {
             self.interrupt.guard(self.engine.storage.await_commit_quorum()).await?;
         }
         let committing = || self.engine.storage.committing(catalog.clone(), writes.clone());
-        if transaction.kind == Kind::Statement {
-            return committing().commit(term).await;
+        let author = Some(self.admission.author(&self.identity));
+        let mut first = committing();
+        if transaction.kind != Kind::Statement {
+            self.interrupt.guard(first.secure()).await?;
         }
-        self.check_still_admin().await?;
-        let (mut doubted, mut tries) = (Vec::<Arc<Table>>::new(), 0);
+        let mut outcome = first.commit(author.clone(), term).await;
+        if outcome != Err(keys_conflict()) {
+            return outcome;
+        }
+        let (mut turn, mut tries) = (SHORTEST_TURN, 1);
+        while outcome == Err(keys_conflict()) && tries < MOST_TRIES {
+            let trying = async {
+                let mut committing = committing();
+                self.interrupt.guard(committing.secure()).await?;
+                self.await_turn(turn).await?;
+                let began = Instant::now();
+                self.check_keys_in_doubt().await?;
+                let outcome = committing.commit(author.clone(), term).await;
+                (turn, tries) = (turn.max(2 * began.elapsed()), tries + 1);
+                outcome
+            };
+            outcome = trying.await;
+        }
+        if outcome.is_err() {
+            // Otherwise it lapses.
+            let _ = self.engine.threads.finish(async move { catalog.end_turn() }).await;
+        }
+        outcome
+    }
+
+    /// Once it returns, no other write to the transaction's tables with keys commits for `term`.
+    async fn await_turn(&self, term: Duration) -> Result<()> {
         loop {
-            let (began, mut committing) = (Instant::now(), committing());
-            tries += 1;
-            self.interrupt.guard(committing.secure()).await?;
-            for table in &doubted {
-                self.check_keys(table).await?;
+            let catalog = self.tables().catalog().clone();
+            if self.engine.threads.finish(async move { catalog.take_turn(term) }).await? {
+                return Ok(());
             }
-            match committing.commit(term).await {
-                Err(error) if error == keys_conflict() && tries < MOST_TRIES => {}
-                outcome => return outcome,
-            }
-            let catalog = catalog.clone();
-            let asking = async move { catalog.refresh().and_then(|()| catalog.keys_in_doubt()) };
-            doubted = self.off_thread(asking).await?;
-            self.back_off(began.elapsed(), tries - 1).await?;
+            self.back_off(BETWEEN_LOOKS, 2).await?;
         }
+    }
+
+    async fn check_keys_in_doubt(&self) -> Result<()> {
+        let catalog = self.tables().catalog().clone();
+        let asking = async move { catalog.refresh().and_then(|()| catalog.keys_in_doubt()) };
+        for KeysInDoubt { table, checked } in self.off_thread(asking).await? {
+            let _left_out = self.tables().leave_out(checked);
+            self.check_keys(&table).await?;
+        }
+        Ok(())
     }
 
     /// Fails if a key is twice among the transaction's rows and those that have committed by now.
@@ -196,7 +245,8 @@ impl Session {
                  GROUP BY {list} HAVING count(*) > 1 LIMIT 1",
                 quote_identifier(name)
             );
-            if self.rows_of(&sql, &format!("-- check the keys of {name}")).await?.is_empty() {
+            let text = format!("-- check the keys of {name}");
+            if APPLICATION.scope(AUTHOR, self.rows_of(&sql, &text)).await?.is_empty() {
                 continue;
             }
             let detail =
@@ -204,6 +254,8 @@ impl Session {
             let message = "duplicate key value violates unique constraint";
             return Err(match self.in_transaction() {
                 true => conflict(name).with_detail(detail),
+                // It runs again, and may then make other rows.
+                false if !self.outlasts_statement() => conflict(name).with_detail(detail),
                 false => Error::new(SqlState::UNIQUE_VIOLATION, message).with_detail(detail),
             });
         }

@@ -55,7 +55,8 @@ impl Session {
         }
     }
 
-    /// Says whether it has made any. What it cannot mend is left to fail whoever needs those files.
+    /// Says whether any that were lost or out of reach are there now. What it cannot mend is left to
+    /// fail whoever needs those files.
     pub(super) async fn remake_lost_files(&mut self, suspects: Suspects) -> Result<bool> {
         let (recipes, mut has_made) =
             (self.transaction.as_ref().map(|it| it.recipes.clone()).unwrap_or_default(), false);
@@ -78,12 +79,13 @@ impl Session {
         let (tables, catalog) = (self.tables().clone(), self.tables().catalog());
         let Some(write) = recipe.write.upgrade() else { return Ok(false) };
         let Some(old) = catalog.files_of(write.id()) else { return Ok(false) };
-        if suspects == Suspects::Unreachable && write.can_reach(&old) {
+        let were_in_reach = write.can_reach(&old);
+        if suspects == Suspects::Unreachable && were_in_reach {
             return Ok(false);
         }
         match self.interrupt.guard(write.secure(&old)).await {
             Err(error) if error == lost_file() => {}
-            found => return catalog.replace_files_of(write.id(), found?).map(|()| false),
+            found => return catalog.replace_files_of(write.id(), found?).map(|()| !were_in_reach),
         }
         let text = "-- write again the files that a transaction has lost";
         let writer = Writer {

@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::Query;
 use pivotwell_catalog::{Catalog, Contents, Table, Views, conflict};
 use pivotwell_dialect::{SCHEMA, name_with_queries_in, relations_of_view, to_error};
 use pivotwell_protocol::Result;
-use pivotwell_sql::tables::remote::Listings;
+use pivotwell_sql::tables::remote::{Listings, RemoteTables};
 
 use crate::session::statement::as_statement;
 
@@ -50,9 +50,10 @@ impl Snapshot {
     }
 }
 
-/// Fails if `query` reads a view, by however many others, that is not what it was `then`.
-pub fn check_views(query: &Query, then: &Views, now: &Views) -> Result<()> {
-    if then == now {
+/// Fails if `query` reads a view, by however many others, that is not what it was in the snapshot.
+pub fn check_views(query: &Query, catalog: &RemoteTables) -> Result<()> {
+    let changed = catalog.views_changed_in_transaction();
+    if changed.is_empty() {
         return Ok(());
     }
     let mut query = Box::new(query.clone());
@@ -64,12 +65,13 @@ pub fn check_views(query: &Query, then: &Views, now: &Views) -> Result<()> {
     for written in named {
         let (mut open, mut seen) = (vec![written.clone()], BTreeSet::new());
         while let Some(name) = open.pop() {
-            let [was, is] = [then, now].map(|views| views.get(&name).map(|view| &view.query));
-            if was != is {
+            if changed.contains(&name) {
                 return Err(conflict(&written));
             }
-            if let Some(query) = is.filter(|_| seen.insert(name.clone())) {
-                open.extend(relations_of_view(query)?);
+            if seen.insert(name.clone())
+                && let Some(view) = catalog.view(&name)?
+            {
+                open.extend(relations_of_view(&view.query)?);
             }
         }
     }

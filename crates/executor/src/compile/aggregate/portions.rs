@@ -35,7 +35,7 @@ pub(super) fn in_portions(
 #[derive(Default)]
 struct Rest {
     batches: Option<Batches>,
-    /// The first batch of the next portion. With none, the last portion has been given.
+    /// The rows that come next. If there are none when a portion ends, that was the last.
     held: Option<RecordBatch>,
 }
 
@@ -48,7 +48,8 @@ struct PortionExec {
 }
 
 impl PortionExec {
-    /// The next batch and the portion's bytes with it, unless that would be too many.
+    /// The next batch and the portion's bytes with it, unless that would be too many. A batch that is
+    /// too much for any portion is cut.
     async fn next(
         &self,
         bytes: usize,
@@ -67,12 +68,19 @@ impl PortionExec {
             rest.batches = Some(stream::empty().boxed());
             return Ok(None);
         };
-        let with_it = bytes + self.weigh(&batch);
-        if bytes > 0 && with_it > size::row_limit() / 2 {
+        let room = (size::portable_row_limit() / 2).saturating_sub(bytes);
+        let (mut rows, mut weight) = (batch.num_rows(), self.weigh(&batch));
+        if bytes > 0 && weight > room {
             rest.held = Some(batch);
             return Ok(None);
         }
-        Ok(Some((batch, with_it)))
+        while weight > room && rows > 1 {
+            rows = (rows * room / weight).clamp(1, rows / 2);
+            weight = self.weigh(&batch.slice(0, rows));
+        }
+        let left_over = batch.num_rows() - rows;
+        rest.held = (left_over > 0).then(|| batch.slice(rows, left_over));
+        Ok(Some((batch.slice(0, rows), bytes + weight)))
     }
 
     /// About the most that `batch` can add to one row of states.

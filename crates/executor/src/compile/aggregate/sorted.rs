@@ -4,23 +4,22 @@
 //! row for each value of each [`Collector`]. These are sorted, on disk if need be:
 //!
 //! ```text
-//!   keys | part | a value for each collector | a count for each | the other states
-//!   a    | 0    |                            | 2                | ...
-//!   a    | 0    |                            | 1                | ...
-//!   a    | 1    | 3.5                        |                  |
-//!   a    | 1    | 4.0                        |                  |
-//!   a    | 1    | 9.0                        |                  |
+//!   keys | part | a value of each kind | each collector's count | the other states
+//!   a    | 0    |                      | [2]                    | ...
+//!   a    | 0    |                      | [1]                    | ...
+//!   a    | 1    | 3.5                  |                        |
+//!   a    | 1    | 4.0                  |                        |
+//!   a    | 1    | 9.0                  |                        |
 //!   b    | 0    | ...
 //! ```
 //!
-//! So a group's heads come first, and say how many values follow.
+//! So a group's heads come first, and say how many values follow. Collectors of one type and order share a
+//! column, so that a value's row does not grow with their number.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, RecordBatch, UInt32Array, UInt64Array, new_null_array,
-};
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::{SortOptions, partition, take, take_record_batch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type, UInt64Type};
 use arrow::row::{OwnedRow, RowConverter, SortField};
@@ -70,6 +69,9 @@ struct Shape {
     /// Each with the place of its result among the calls, and of its states in the input.
     collectors: Vec<(usize, Collector, usize)>,
     others: Vec<(usize, Arc<AggregateFunctionExpr>, Range<usize>)>,
+    /// The type and order of each column of values, and which of those columns each collector has.
+    kinds: Vec<(DataType, SortOptions)>,
+    kind_of: Vec<usize>,
     parts: SchemaRef,
     converter: RowConverter,
     output: SchemaRef,
@@ -91,24 +93,27 @@ impl Shape {
                 None => others.push((place, call, states)),
             }
         }
+        let own_kinds = collectors.iter().map(|it| (it.1.value_type.clone(), it.1.order()));
+        let kinds = own_kinds.clone().unique().collect_vec();
+        let kind_of = own_kinds.filter_map(|own| kinds.iter().position(|it| *it == own)).collect();
         let type_at = |at| input.field(at).data_type().clone();
         let types = ((0..keys).map(type_at).chain([DataType::UInt32]))
-            .chain(collectors.iter().map(|it| it.1.value_type.clone()))
-            .chain(repeat_n(DataType::UInt64, collectors.len()))
+            .chain(kinds.iter().map(|it| it.0.clone()))
+            .chain([DataType::new_list(DataType::UInt64, true)])
             .chain(others.iter().flat_map(|it| it.2.clone()).map(type_at));
         let fields = types.enumerate().map(|(at, it)| Field::new(at.to_string(), it, true));
         let parts = Arc::new(Schema::new(fields.collect_vec()));
         let converter = RowConverter::new((0..keys).map(type_at).map(SortField::new).collect())?;
-        Ok(Self { keys, collectors, others, parts, converter, output })
+        Ok(Self { keys, collectors, others, kinds, kind_of, parts, converter, output })
     }
 
-    /// Where a collector's values are among the parts, and where its counts are.
+    /// Where a collector's values are among the parts, and where the counts are.
     fn value_at(&self, collector: usize) -> usize {
-        self.keys + 1 + collector
+        self.keys + 1 + self.kind_of[collector]
     }
 
-    fn count_at(&self, collector: usize) -> usize {
-        self.value_at(self.collectors.len()) + collector
+    fn counts_at(&self) -> usize {
+        self.keys + 1 + self.kinds.len()
     }
 
     async fn run(
@@ -148,8 +153,8 @@ impl Shape {
     }
 
     fn order(&self) -> Result<LexOrdering> {
-        let directions = repeat_n(SortOptions::default(), self.keys + 1)
-            .chain(self.collectors.iter().map(|it| it.1.order()));
+        let directions =
+            repeat_n(SortOptions::default(), self.keys + 1).chain(self.kinds.iter().map(|it| it.1));
         let keys = directions.enumerate().map(|(at, direction)| {
             PhysicalSortExpr::new(Arc::new(Column::new(&at.to_string(), at)), direction)
         });
@@ -163,7 +168,7 @@ impl Shape {
     ) -> Result<()> {
         let keys = states.project(&(0..self.keys).collect_vec())?;
         let most = size::rows_that_fit(widest_row(&keys)).min(MOST_BATCH_ROWS);
-        let mut head = Vec::new();
+        let mut all_counts = Vec::new();
         for (nth, (_, collector, at)) in self.collectors.iter().enumerate() {
             let lists = &collector.values(states.column(*at))?;
             let items = |row| {
@@ -172,7 +177,7 @@ impl Shape {
                     move |&it: &u32| lists.is_valid(row) && lists.values().is_valid(it as _);
                 (start..end).filter(is_known).map(move |item| (row as u32, item))
             };
-            let mut counts = vec![0; states.num_rows()];
+            let mut counts = vec![0_u64; states.num_rows()];
             for piece in &(0..states.num_rows()).flat_map(items).chunks(most) {
                 let (rows, items): (Vec<_>, Vec<_>) = piece.unzip();
                 rows.iter().for_each(|&row| counts[row as usize] += 1);
@@ -185,11 +190,15 @@ impl Shape {
                 };
                 emit(self.part(&keys, nth as u32 + 1, self.value_at(nth), vec![values])?)?;
             }
-            head.push(Arc::new(UInt64Array::from(counts)) as ArrayRef);
+            all_counts.push(counts);
         }
+        let counts_of = |row: usize| Some(all_counts.iter().map(move |it| Some(it[row])));
+        let counts = (0..states.num_rows()).map(counts_of);
+        let mut head: Vec<ArrayRef> =
+            vec![Arc::new(ListArray::from_iter_primitive::<UInt64Type, _, _>(counts))];
         let others = self.others.iter().flat_map(|it| &states.columns()[it.2.clone()]);
         head.extend(others.cloned());
-        emit(self.part(&keys, HEAD, self.count_at(0), head)?)
+        emit(self.part(&keys, HEAD, self.counts_at(), head)?)
     }
 
     /// Rows that have `own` from the column `at` on, and NULL elsewhere.
@@ -292,11 +301,11 @@ impl Group {
             };
             return fold.push(rows.column(shape.value_at(nth)));
         }
-        for (nth, (count, _)) in self.collected.iter_mut().enumerate() {
-            let counts = rows.column(shape.count_at(nth)).as_primitive::<UInt64Type>();
-            *count += counts.values().iter().sum::<u64>();
+        for counts in rows.column(shape.counts_at()).as_list::<i32>().iter().flatten() {
+            let counts = counts.as_primitive::<UInt64Type>().values();
+            self.collected.iter_mut().zip(counts).for_each(|((count, _), more)| *count += more);
         }
-        let mut states = &rows.columns()[shape.count_at(self.collected.len())..];
+        let mut states = &rows.columns()[shape.counts_at() + 1..];
         for (other, (.., own)) in self.others.iter_mut().zip(&shape.others) {
             other.merge(states.split_off(..own.len()).unwrap_or_default(), rows.num_rows())?;
         }

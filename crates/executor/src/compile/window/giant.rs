@@ -20,16 +20,16 @@ use pivotwell_runtime::exec::Batches;
 
 use super::frames::{self, Column, Partition};
 use super::places::can_fall;
-use super::spilled_rows::SpilledRows;
+use super::spilled_rows::{SpilledPartition, SpilledRows};
 use super::{Call, streaming};
 
 pub(super) fn evaluate(
     calls: &[Call],
-    spilled_rows: SpilledRows,
+    partition: SpilledPartition,
     output: SchemaRef,
 ) -> Result<Batches> {
-    let columns = calls.iter().map(|call| column(call, &spilled_rows)).try_collect()?;
-    Ok(beside(spilled_rows.read(), columns, output))
+    let columns = calls.iter().map(|call| column(call, partition.for_calls())).try_collect()?;
+    Ok(beside(partition.whole.read(), columns, output))
 }
 
 /// `rows` with their results, in batches that are no longer than any column's pieces.

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, UInt32Array};
+use arrow::array::{RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::take_record_batch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::spill_file::SpillFile;
@@ -13,6 +13,7 @@ use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
 use futures::{StreamExt, TryStreamExt, stream};
 use pivotwell_exchange::compact_bytes;
 use pivotwell_operators::join::compact;
+use pivotwell_runtime::batch::batch_of;
 use pivotwell_runtime::exec::Batches;
 use pivotwell_runtime::pace::Pace;
 
@@ -77,6 +78,59 @@ impl SpilledRows {
     pub fn reversed(&self) -> Self {
         let segments = self.segments.iter().rev().cloned().collect();
         Self { segments, backwards: !self.backwards, ..self.clone() }
+    }
+}
+
+/// A window's partition on disk.
+///
+/// Each edge of each call's frame has a reader, which holds a batch that nothing reserves. With a few dozen
+/// calls, the wide columns that only pass through would fill a small worker.
+pub(super) struct SpilledPartition {
+    pub whole: SpilledRows,
+    /// A second copy, if there are such columns. They have the type NULL in it.
+    narrow: Option<SpilledRows>,
+}
+
+impl SpilledPartition {
+    pub fn new(
+        schema: SchemaRef,
+        is_read: impl Fn(usize) -> bool,
+        context: &Arc<TaskContext>,
+    ) -> Self {
+        let fields = schema.fields().iter().enumerate().map(|(column, field)| {
+            let is_fixed =
+                field.data_type().is_primitive() || *field.data_type() == DataType::Boolean;
+            match is_fixed || is_read(column) {
+                true => field.clone(),
+                false => Arc::new(Field::new(field.name(), DataType::Null, true)),
+            }
+        });
+        let narrow = Arc::new(Schema::new(Vec::from_iter(fields)));
+        let narrow =
+            (narrow.fields() != schema.fields()).then(|| SpilledRows::new(narrow, context));
+        Self { whole: SpilledRows::new(schema, context), narrow }
+    }
+
+    pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
+        if let Some(narrow) = &mut self.narrow {
+            let (schema, rows) = (narrow.schema().clone(), batch.num_rows());
+            let columns = batch.columns().iter().zip(schema.fields());
+            let columns = columns.map(|(array, field)| match field.data_type() {
+                DataType::Null => new_null_array(&DataType::Null, rows),
+                _ => array.clone(),
+            });
+            narrow.push(batch_of(schema.clone(), columns.collect(), rows)?)?;
+        }
+        self.whole.push(batch)
+    }
+
+    pub fn finish(self) -> Result<Self> {
+        let narrow = self.narrow.map(SpilledRows::finish).transpose()?;
+        Ok(Self { whole: self.whole.finish()?, narrow })
+    }
+
+    pub fn for_calls(&self) -> &SpilledRows {
+        self.narrow.as_ref().unwrap_or(&self.whole)
     }
 }
 

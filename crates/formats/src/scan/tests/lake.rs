@@ -19,6 +19,8 @@ struct Traffic {
     bytes: u64,
     in_flight: usize,
     most_in_flight: usize,
+    /// No request but the first is answered until so many have been made.
+    awaited: usize,
 }
 
 struct SlowFile(Arc<dyn Ranges>, Arc<Mutex<Traffic>>);
@@ -46,9 +48,13 @@ impl Ranges for SlowFile {
         traffic.bytes += range.end - range.start;
         traffic.in_flight += 1;
         traffic.most_in_flight = traffic.most_in_flight.max(traffic.in_flight);
+        let awaited = if traffic.requests > 1 { traffic.awaited } else { 0 };
         let (read, traffic) = (self.0.read(range), self.1.clone());
         Box::pin(async move {
             tokio::time::sleep(Duration::from_millis(5)).await;
+            while traffic.lock().requests < awaited {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
             traffic.lock().in_flight -= 1;
             read.await
         })
@@ -71,7 +77,10 @@ fn relisted(mut table: Table, change: impl FnOnce(&mut File)) -> Table {
 async fn all_row_groups_of_a_slice_are_asked_for_together() {
     let table = Table::new();
     let (scan, traffic) = from_afar(&table, table.scan(0..50_000, &[], &[0, 2]));
-    assert!(integers(&run(scan).await.unwrap(), 0).into_iter().eq(0..ROWS));
+    traffic.lock().awaited = 4;
+    let batches = tokio::time::timeout(Duration::from_secs(60), run(scan)).await;
+    let batches = batches.expect("one row group was awaited before the next was asked for");
+    assert!(integers(&batches.unwrap(), 0).into_iter().eq(0..ROWS));
     let Traffic { requests, most_in_flight, .. } = *traffic.lock();
     assert_eq!((requests, most_in_flight), (4, 3), "the footer, and then three row groups");
 }

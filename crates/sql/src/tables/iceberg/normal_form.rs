@@ -116,16 +116,18 @@ impl NormalForm {
         let written: Schema = serde_json::from_value(entry(&header, "schema")?)?;
         let old_fields: Vec<Value> = serde_json::from_value(entry(&header, "partition-spec")?)?;
         let mut avro = entry(&header, "avro.schema")?;
-        let sizes = restate_values(&mut avro).filter(|sizes| sizes.len() == old_fields.len());
-        let sizes = sizes.ok_or("its partition values are not as it says")?;
+        let types = restate_values(&mut avro).filter(|types| types.len() == old_fields.len());
+        let types = types.ok_or("its partition values are not as it says")?;
         if bounds == Bounds::Dropped {
             drop_bounds(&mut avro);
         }
         // The crate wants only the types of values from these, so each becomes a column's identity.
         let (mut columns, mut fields) = (self.0.clone(), Vec::new());
-        for (id, (field, size)) in (FIRST_SPARE_ID..).zip(old_fields.iter().zip(sizes)) {
+        for (id, (field, physical)) in (FIRST_SPARE_ID..).zip(old_fields.iter().zip(types)) {
+            let size = physical["size"].as_u64();
             let distinct = size.and_then(|size| decimal_of(size, fields.len() as u32));
-            columns.insert(id, distinct.map_or_else(|| self.value_type(field, &written), Ok)?);
+            let own = || self.value_type(field, physical, &written);
+            columns.insert(id, distinct.map_or_else(own, Ok)?);
             fields.push(partition_field(id, id, Transform::Identity));
         }
         for (key, value) in
@@ -137,10 +139,18 @@ impl NormalForm {
     }
 
     /// How the values of a partition `field` are to be read, from a manifest `written` in this schema.
-    fn value_type(&self, field: &Value, written: &Schema) -> Outcome<PrimitiveType> {
+    fn value_type(
+        &self,
+        field: &Value,
+        physical: Value,
+        written: &Schema,
+    ) -> Outcome<PrimitiveType> {
         use PrimitiveType::*;
+        let Some(transform) = transform_of(field) else {
+            // Avro's other physical types have the same names here.
+            return Ok(serde_json::from_value(physical).unwrap_or(Binary));
+        };
         let source: i32 = serde_json::from_value(field["source-id"].clone())?;
-        let transform: Transform = serde_json::from_value(field["transform"].clone())?;
         let then = written.field_by_id(source).and_then(|it| it.field_type.as_primitive_type());
         let source = then.map(widest).or_else(|| self.0.get(&source).cloned()).unwrap_or(Long);
         Ok(match transform.result_type(&source.into())?.as_primitive_type() {
@@ -188,8 +198,8 @@ fn joined(header: HashMap<String, Avro>, records: &[u8]) -> Outcome<Bytes> {
 ///
 /// The first version of the format never removes a partition field, and the crate insists that the
 /// column of each still exists. It does so only for the partitioning of new files, which a reader can
-/// do without. It also wants sequence numbers of snapshots that are older than those. The answer is
-/// to be had only from the text of the error.
+/// do without. It also wants sequence numbers of snapshots that are older than those, and to know
+/// every transform. The answer is to be had only from the text of the error.
 pub fn rejected_metadata(cause: &iceberg::Error) -> Option<serde_json::Result<TableMetadata>> {
     let text = cause.to_string();
     let mut answers = serde_json::Deserializer::from_str(text.split_once("json: ")?.1).into_iter();
@@ -198,11 +208,28 @@ pub fn rejected_metadata(cause: &iceberg::Error) -> Option<serde_json::Result<Ta
     metadata.insert("default-spec-id".into(), FIRST_SPARE_ID.into());
     let unpartitioned = json!({ "spec-id": FIRST_SPARE_ID, "fields": [] });
     metadata.get_mut("partition-specs")?.as_array_mut()?.push(unpartitioned);
+    let specs = metadata.get_mut("partition-specs")?.as_array_mut()?.iter_mut();
+    for field in specs.filter_map(|spec| spec.get_mut("fields")?.as_array_mut()).flatten() {
+        // Readers must pass over it, and `void` rules out no file.
+        if transform_of(field).is_none() {
+            let source = field.get("source-id").unwrap_or(&field["source-ids"][0]).clone();
+            let restated = [("source-id".into(), source), ("transform".into(), "void".into())];
+            field.as_object_mut()?.extend(restated);
+        }
+    }
+    metadata.remove("partition-spec");
+    metadata.insert("sort-orders".into(), json!([{ "order-id": 0, "fields": [] }]));
+    metadata.insert("default-sort-order-id".into(), 0.into());
     let snapshots = metadata.get_mut("snapshots").and_then(Value::as_array_mut);
     for snapshot in snapshots.into_iter().flatten().filter_map(Value::as_object_mut) {
         snapshot.entry("sequence-number").or_insert(0.into());
     }
     Some(serde_json::from_value(std::mem::take(metadata).into()))
+}
+
+/// `None` if the crate does not know it.
+fn transform_of(field: &Value) -> Option<Transform> {
+    field["transform"].as_str()?.parse().ok()
 }
 
 /// A type for the partition value at `position`, which has `size` bytes. No predicate compares such a
@@ -266,29 +293,27 @@ fn drop_bounds(avro: &mut Value) {
 }
 
 /// Renames the partition values in the Avro schema of a manifest, and strips them to their physical
-/// types. Returns the size of each that has a fixed one.
-fn restate_values(avro: &mut Value) -> Option<Vec<Option<u64>>> {
+/// types. Returns those.
+fn restate_values(avro: &mut Value) -> Option<Vec<Value>> {
     let values = type_of(type_of(avro, "data_file")?, "partition")?.get_mut("fields")?;
-    let (mut sizes, mut by_name) = (Vec::new(), HashMap::new());
+    let (mut types, mut by_name) = (Vec::new(), HashMap::new());
     for (id, value) in (FIRST_SPARE_ID..).zip(values.as_array_mut()?) {
         *value.get_mut("name")? = value_name(id).into();
         let choices = match value.get_mut("type")? {
             Value::Array(choices) => choices.as_mut_slice(),
             only => std::slice::from_mut(only),
         };
-        let mut fixed = None;
-        for choice in choices {
+        for choice in choices.iter_mut() {
             // A type that has been defined is referred to by its name.
             let name = choice["name"].as_str().or(choice.as_str()).unwrap_or_default().to_owned();
             if let Some(size) = choice["size"].as_u64().or(by_name.get(&name).copied()) {
                 by_name.insert(name, size);
                 *choice = json!({ "type": "fixed", "name": value_name(id), "size": size });
-                fixed = Some(size);
             } else if let Some(physical) = choice.get("type") {
                 *choice = physical.clone();
             }
         }
-        sizes.push(fixed);
+        types.push(choices.iter().find(|it| **it != "null").cloned().unwrap_or_default());
     }
-    Some(sizes)
+    Some(types)
 }

@@ -18,7 +18,7 @@ use pivotwell_protocol::{Error, File, Identity, Result};
 use serde::Serialize;
 
 use super::filter::Filter;
-use super::{Changes, Link, Listings, Outline, Pin, Question, Reply, Scans, SentQuery};
+use super::{Changes, Link, Listings, Outline, Pin, Question, Reply, Scans, SentQuery, views};
 use crate::lower::Lowered;
 use crate::system;
 use crate::tables::load::NAMELESS;
@@ -43,13 +43,16 @@ pub struct TableServer {
     reader: Arc<Identity>,
     grown_before: u64,
     pinned: Vec<PinnedTable>,
-    /// Where those begin that were pinned last.
-    pinned_last: usize,
+    /// The names that were pinned last, each with the id of the table that it had, until they are checked.
+    pinned_last: Vec<(String, Option<i64>)>,
     /// The names of those whose files have been selected from.
     listed: HashSet<String>,
     lists: Vec<Arc<Vec<ListedFile>>>,
     written: Option<Arc<Table>>,
-    /// Set in a transaction that is repeatable.
+    /// As of the last [`Changes`].
+    views: Arc<Views>,
+    /// These two are set in a transaction that is repeatable.
+    pub promised_views: Option<Arc<Views>>,
     pub listings: Option<Arc<Listings>>,
 }
 
@@ -62,23 +65,31 @@ impl TableServer {
             reader: Arc::new(reader),
             grown_before,
             pinned,
-            pinned_last: 0,
+            pinned_last: Vec::new(),
             listed: HashSet::new(),
             lists,
             written,
+            views: Arc::default(),
+            promised_views: None,
             listings: None,
         }
     }
 
     /// It waits for the catalog.
-    pub fn changes(&self, sent: &mut Sent) -> Result<Changes> {
+    pub fn changes(&mut self, sent: &mut Sent) -> Result<Changes> {
         let catalog = self.tables.catalog();
         catalog.refresh()?;
         let (views, users) = (catalog.views()?, catalog.users()?);
         let forget_tables = sent.tables.len() > MOST_TABLES_SENT;
         sent.tables.retain(|_, _| !forget_tables);
-        let (views, users) = (if_new(&views, &mut sent.views), if_new(&users, &mut sent.users));
-        Ok(Changes { views, users, forget_tables })
+        self.views = views;
+        let changed = self.promised_views.as_ref().map(|then| views::changed(then, &self.views));
+        Ok(Changes {
+            forget_views: if_new(&self.views, &mut sent.views).is_some(),
+            changed_in_transaction: changed.unwrap_or_default(),
+            users: if_new(&users, &mut sent.users),
+            forget_tables,
+        })
     }
 
     /// It may use `link` until it returns.
@@ -95,10 +106,9 @@ impl TableServer {
                 encode(tables.pin_files(definition).await.map(|files| self.hold(files, sent)))
             }
             Question::Changes => encode(self.changes(sent).map(|changes| {
-                let is_current = |it: &PinnedTable| {
-                    catalog.table(it.name()).is_some_and(|now| now.id == it.table().id)
-                };
-                (changes, self.pinned[self.pinned_last..].iter().all(is_current))
+                let is_current =
+                    |(name, id): (String, _)| catalog.table(&name).map(|it| it.id) == id;
+                (changes, self.pinned_last.drain(..).all(is_current))
             })),
             Question::Select(scans) => encode(self.select(scans, link).await),
             Question::Grow(names) => encode(self.grow(names).await),
@@ -119,6 +129,8 @@ impl TableServer {
                     .map(|table| Ok(outline(table, catalog.layout(table)?)))
                     .collect::<Result<Vec<_>>>(),
             ),
+            Question::View(name) => encode(Ok(self.views.get(&name))),
+            Question::ViewOutlines => encode(Ok(views::outlines(&self.views))),
             Question::SystemSchemas => encode(system::schemas(&tables).await),
             Question::SystemPage(name, filter) => {
                 let page = system::page(&tables, &name, filter, self.reader.clone()).await;
@@ -149,7 +161,8 @@ impl TableServer {
             let files = self.lists.get(number).ok_or_else(|| Error::internal("no such files"))?;
             table.files = files.to_vec();
         }
-        let counted = counted.into_iter().filter_map(|(name, rows)| {
+        let are_whole = self.tables.left_out().is_none();
+        let counted = counted.into_iter().filter(|_| are_whole).filter_map(|(name, rows)| {
             Some((self.pinned.iter().rfind(|it| it.name() == name)?.table().clone(), rows))
         });
         let program = Program::unread(&program).map_err(to_error)?;
@@ -158,8 +171,9 @@ impl TableServer {
 
     /// Names that are no tables are passed over.
     async fn pin(&mut self, names: &[String], sent: &mut Sent) -> Result<Vec<Pin>> {
-        self.pinned_last = self.pinned.len();
         let pinned = self.tables.pin_named(names).await?;
+        let ids: HashMap<_, _> = pinned.iter().map(|it| (it.name(), it.table().id)).collect();
+        self.pinned_last = names.iter().map(|it| (it.clone(), ids.get(&**it).copied())).collect();
         let pins = pinned.into_iter().map(|pinned| {
             Ok(Pin { keys: self.keys_of(pinned.table())?, ..self.hold(pinned, sent) })
         });

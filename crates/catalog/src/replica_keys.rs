@@ -1,0 +1,132 @@
+//! Encrypts the replicas' records, so that every backup of the catalog can read them and no worker can.
+//!
+//! ```text
+//!   the length of what is sealed: 8 bytes | a nonce: 12 | what is sealed
+//! ```
+//!
+//! The catalog has a key for that. A backup of a version that kept no replicas lacks it, and reads them thus:
+//!
+//! - If it has users, by their secret. A snapshot begins with the key, sealed by that secret.
+//! - If not, it has no secret at all. The records of such a cluster are sealed by its id, which workers
+//!   know, until it gets its first user. It needs a new backup before that.
+
+use pivotwell_protocol::{Error, Result, SqlState};
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::hmac;
+
+use crate::replica_records::begin_lineage;
+use crate::{Transaction, values};
+
+const KEY: &str = "archive";
+const USERS_SECRET: &str = "decoy";
+/// A counter that is there from an upgrade until the next backup.
+pub(crate) const BACKUPS_LACK_KEY: &str = "backups lack the key";
+/// One that is there from that upgrade on.
+const HAD_KEYLESS_BACKUPS: &str = "had keyless backups";
+
+type Key = [u8; 32];
+
+pub(crate) struct Keys {
+    own: Key,
+    of_users: Option<Key>,
+    of_cluster: Option<Key>,
+    /// The one with which a snapshot began.
+    unwrapped: Option<Key>,
+}
+
+impl Keys {
+    pub fn read(db: &Transaction) -> Result<Self> {
+        let own = secret(db, KEY)?.and_then(|it| it.try_into().ok());
+        let sql = "SELECT id FROM cluster, counters WHERE name = $1";
+        let cluster = db.value::<String>(sql, &values![HAD_KEYLESS_BACKUPS])?;
+        Ok(Self {
+            own: own.ok_or_else(|| Error::internal("the catalog has no key"))?,
+            of_users: secret(db, USERS_SECRET)?.map(derive),
+            of_cluster: cluster.map(derive),
+            unwrapped: None,
+        })
+    }
+
+    pub fn seal(&self, record: Vec<u8>, is_snapshot: bool) -> Result<Vec<u8>> {
+        match self.of_users {
+            None => seal(&self.of_cluster.unwrap_or(self.own), record),
+            Some(wrapper) if is_snapshot && wrapper != self.own => {
+                Ok([seal(&wrapper, self.own.into())?, seal(&self.own, record)?].concat())
+            }
+            Some(_) => seal(&self.own, record),
+        }
+    }
+
+    /// Takes the first record off `records`. `None` if it is damaged, or has another key.
+    pub fn open_next(&mut self, records: &mut &[u8]) -> Option<Vec<u8>> {
+        let length = u64::from_le_bytes(records.split_off(..8)?.try_into().ok()?);
+        let nonce = records.split_off(..NONCE_LEN)?;
+        let sealed = records.split_off(..usize::try_from(length).ok()?)?;
+        let keys = [self.unwrapped, Some(self.own), self.of_users, self.of_cluster];
+        let opened = keys.iter().flatten().find_map(|key| {
+            let (nonce, mut bytes) =
+                (Nonce::try_assume_unique_for_key(nonce).ok()?, sealed.to_vec());
+            let length =
+                cipher(key).ok()?.open_in_place(nonce, Aad::empty(), &mut bytes).ok()?.len();
+            bytes.truncate(length);
+            Some(bytes)
+        });
+        // No record is as short as a key.
+        if sealed.len() != size_of::<Key>() + CHACHA20_POLY1305.tag_len() {
+            return opened;
+        }
+        // A backup from before the first user cannot open it, and has the key itself.
+        self.unwrapped = opened.and_then(|key| key.try_into().ok());
+        self.open_next(records)
+    }
+}
+
+/// Unless the catalog has one.
+pub(crate) fn make_key(db: &Transaction) -> Result<()> {
+    let of_users = secret(db, USERS_SECRET)?.map(derive);
+    let key = of_users.unwrap_or_else(rand::random).to_vec();
+    let sql = "INSERT INTO secrets VALUES ($1, $2) ON CONFLICT DO NOTHING";
+    if db.execute(sql, &values![KEY, key])? == 0 {
+        return Ok(());
+    }
+    if of_users.is_none() && db.value::<u64>("SELECT count(*) FROM backups", &[])? > Some(0) {
+        db.advance(BACKUPS_LACK_KEY, 1)?;
+        db.advance(HAD_KEYLESS_BACKUPS, 1)?;
+    }
+    begin_lineage(db)
+}
+
+/// For the commit of the first user, from which on the records are secret.
+pub(crate) fn require_a_backup_with_the_key(db: &Transaction) -> Result<()> {
+    // A password file makes the first user before anything else has asked for the key.
+    make_key(db)?;
+    if db.counter(BACKUPS_LACK_KEY)? == 0 {
+        return Ok(());
+    }
+    let message = "the catalog needs a new backup before its first user";
+    Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+        .with_detail("Those from before the upgrade could not recover a catalog that has users.")
+        .with_hint("Run pivotwell backup, and try again."))
+}
+
+fn secret(db: &Transaction, name: &str) -> Result<Option<Vec<u8>>> {
+    db.value("SELECT value FROM secrets WHERE name = $1", &values![name])
+}
+
+/// The source is the message. As a key, the users' secret signs any name that a stranger logs in with.
+fn derive(source: impl AsRef<[u8]>) -> Key {
+    let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, KEY.as_bytes()), source.as_ref());
+    std::array::from_fn(|at| tag.as_ref()[at])
+}
+
+fn cipher(key: &Key) -> Result<LessSafeKey> {
+    UnboundKey::new(&CHACHA20_POLY1305, key).map(LessSafeKey::new).map_err(Error::internal)
+}
+
+fn seal(key: &Key, mut bytes: Vec<u8>) -> Result<Vec<u8>> {
+    let nonce: [u8; NONCE_LEN] = rand::random();
+    cipher(key)?
+        .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes)
+        .map_err(Error::internal)?;
+    Ok([&(bytes.len() as u64).to_le_bytes()[..], &nonce, &bytes].concat())
+}

@@ -1,0 +1,82 @@
+//! What pandas keeps only in its note in a Parquet footer.
+
+use arrow::array::Int64Array;
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, RowSelector};
+use pivotwell_protocol::{Error, SqlState};
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::footer::note;
+
+#[derive(Deserialize)]
+struct Note {
+    index_columns: Vec<Value>,
+}
+
+/// An evenly spaced index, for which pandas writes no column. It makes one of any such keys by itself.
+#[derive(Clone)]
+pub struct RangeIndex {
+    /// That which its column has in other files.
+    pub name: String,
+    pub is_named: bool,
+    /// Whether it has a key for each row. The parts of a frame all get the note of the whole.
+    pub is_whole: bool,
+    next: i64,
+    step: i64,
+}
+
+impl RangeIndex {
+    /// Those whose names no column of the file has.
+    pub fn all_of(footer: &ArrowReaderMetadata) -> Vec<Self> {
+        let note = note(footer.metadata().file_metadata(), "pandas");
+        let Some(Note { index_columns }) = note.and_then(|it| serde_json::from_str(it).ok()) else {
+            return Vec::new();
+        };
+        let groups = footer.metadata().row_groups().iter();
+        let rows: i128 = groups.map(|group| i128::from(group.num_rows())).sum();
+        let index = |(level, noted): (usize, &Value)| {
+            let number = |key: &str| noted[key].as_i64().filter(|_| noted["kind"] == "range");
+            let (next, step) = (number("start")?, number("step").filter(|it| *it != 0)?);
+            let span = noted["stop"].as_number()?.as_i128()? - i128::from(next);
+            let keys = (span + i128::from(step - step.signum())) / i128::from(step);
+            let name = match &noted["name"] {
+                Value::Null => format!("__index_level_{level}__"),
+                Value::String(name) => name.clone(),
+                other => other.to_string(),
+            };
+            let (is_named, is_whole) = (!noted["name"].is_null(), keys.max(0) == rows);
+            ((is_named || is_whole) && footer.schema().fields().find(&name).is_none())
+                .then_some(Self { name, is_named, is_whole, next, step })
+        };
+        index_columns.iter().enumerate().filter_map(index).collect()
+    }
+
+    pub fn skip(&mut self, rows: i64) {
+        self.next = self.next.wrapping_add(rows.wrapping_mul(self.step));
+    }
+
+    /// The keys of the next rows that `runs` select.
+    pub fn read(&mut self, runs: &[RowSelector]) -> Int64Array {
+        let mut keys = Vec::new();
+        for run in runs {
+            let rows = run.row_count as i64;
+            if !run.skip {
+                keys.extend(
+                    (0..rows).map(|row| self.next.wrapping_add(row.wrapping_mul(self.step))),
+                );
+            }
+            self.skip(rows);
+        }
+        keys.into()
+    }
+
+    /// For one that is not whole.
+    pub fn lost_in(&self, location: &str) -> Error {
+        let message = format!("{location} does not have the values of its index \"{}\"", self.name);
+        Error::new(SqlState::DATATYPE_MISMATCH, message)
+            .with_detail(
+                "pandas noted only a range of keys, and the file has another number of rows.",
+            )
+            .with_hint("Write the frame again with index=True, or after reset_index().")
+    }
+}

@@ -1,0 +1,37 @@
+//! A task that is too much for one worker's memory or disk may still fit another's.
+
+use pivotwell_protocol::Error;
+
+use super::QueryExecution;
+use crate::context::Context;
+use crate::ledger::Attempt;
+
+/// Each try fills a disk, so a slice that is too large for all of them must not try them all.
+const MOST_DISKS_FILLED: u32 = 3;
+
+impl QueryExecution {
+    /// Goes on with the workers that have more memory, if there are any.
+    pub(super) fn outgrow_memory(&mut self, cx: &mut Context<'_>, attempt: &Attempt, error: Error) {
+        let own = cx.workers.get(attempt.worker).map(|it| it.hello.memory_budget);
+        let (larger, others): (Vec<_>, Vec<_>) = (self.exclusions.trusted(cx.workers))
+            .map(|(id, worker)| (id, worker.hello.memory_budget))
+            .partition(|&(_, budget)| own.is_some_and(|own| budget > own));
+        if larger.is_empty() {
+            return self.fail(error);
+        }
+        for (worker, _) in others {
+            self.exclusions.exclude(cx, worker);
+        }
+    }
+
+    /// Goes on without that worker, if there is another.
+    pub(super) fn outgrow_disk(&mut self, cx: &mut Context<'_>, attempt: &Attempt, error: Error) {
+        // A disk that was full already says nothing of this slice's size.
+        let was_full = self.exclusions.has_filled(attempt.worker);
+        match self.exclusions.exclude_filled(cx, attempt.worker) {
+            true if was_full => {}
+            true => self.count_failure(cx, attempt, error, MOST_DISKS_FILLED),
+            false => self.fail(error),
+        }
+    }
+}

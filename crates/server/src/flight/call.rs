@@ -1,0 +1,239 @@
+//! The statements of one call. Outside a block they are one transaction.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use futures::TryFutureExt;
+use pivotwell_coordinator::session::{
+    Answer, ArrowNumeric, Done, Outcome, Parameter, Session, Statement, needs_session_token,
+};
+use pivotwell_protocol::{Error, Result, SqlState};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::client::Restrictions;
+use super::contract::malformed;
+use super::flight_session::Turn;
+use super::pages::{client_schema, paginate};
+use super::results::roundings_of;
+use super::transactions::{Scope, already_open};
+
+/// What a call's reply depends on, besides its outcome.
+#[derive(Default)]
+pub struct Notes {
+    /// The call may change the session, and its client may miss the pass of the reply.
+    pub must_record: AtomicBool,
+    /// It has changed something beyond its session, or may have.
+    pub has_effects: AtomicBool,
+    pub ends_transaction: AtomicBool,
+    /// It tells a driver that is connecting that there are transactions.
+    pub informs: AtomicBool,
+    /// Its place among the answers that its connection is reading.
+    pub read: OnceLock<Arc<OwnedSemaphorePermit>>,
+}
+
+#[derive(Default)]
+pub struct Call {
+    pub restrictions: Restrictions,
+    pub scope: Scope,
+    pub notes: Arc<Notes>,
+}
+
+/// How a call's last statement has ended, or begun to answer.
+pub struct Ran {
+    pub outcome: Outcome,
+    pub numeric: ArrowNumeric,
+    /// Its transaction has committed changes, whatever becomes of its rows.
+    pub has_committed: bool,
+}
+
+impl Call {
+    pub async fn run(
+        &self,
+        session: &mut Turn,
+        sql: &str,
+        parameters: Vec<Parameter>,
+    ) -> Result<Ran> {
+        let began_in_block = self.begin(session);
+        let running = async {
+            let outcome = self.run_text(session, sql, parameters, true).await?;
+            let numeric = session.arrow_numeric();
+            let Outcome::Rows(answer) = outcome else { return Ok((outcome, numeric)) };
+            let mut answer = before_commit(session, answer, numeric).await?;
+            // It waits for a reader, like a cursor.
+            match session.charge_cursor(0) {
+                Ok(cursor) => answer.count_as(cursor).await,
+                Err(error) => {
+                    answer.fail(&error).await;
+                    return Err(error);
+                }
+            }
+            session.keep_settings_provisional();
+            Ok((Outcome::Rows(answer), numeric))
+        };
+        let outcome = running.await;
+        let outcome = self.end(session, began_in_block, outcome).await;
+        let has_committed = self.note_effects(session);
+        let (outcome, numeric) = outcome?;
+        if matches!(outcome, Outcome::Done(_)) {
+            session.end_statement();
+        }
+        Ok(Ran { outcome, numeric, has_committed })
+    }
+
+    /// Runs `sql` for its effect, once with each list of parameters. Returns how many rows it
+    /// touched, if it says.
+    pub async fn update(
+        &self,
+        session: &mut Turn,
+        sql: &str,
+        mut runs: Vec<Vec<Parameter>>,
+    ) -> Result<Option<i64>> {
+        let began_in_block = self.begin(session);
+        let running = async {
+            // Where there is nothing to bind, drivers send a batch without rows.
+            if runs.is_empty() && parameters_of(&session.parse_with_marks(sql).await?) == 0 {
+                runs.push(Vec::new());
+            }
+            let (mut touched, count) = (Some(0), runs.len());
+            for (number, parameters) in (1..).zip(runs) {
+                if number > 1 {
+                    next_statement(session).await?;
+                }
+                let outcome = self.run_text(session, sql, parameters, number == count).await?;
+                let tag = finish(outcome).await?;
+                let rows = tag.rsplit(' ').next().and_then(|count| count.parse::<i64>().ok());
+                touched = touched.zip(rows).map(|(before, rows)| before + rows);
+            }
+            Ok(touched)
+        };
+        let touched = running.await;
+        let touched = self.end(session, began_in_block, touched).await;
+        self.note_effects(session);
+        touched
+    }
+
+    /// Says whether a block is open.
+    fn begin(&self, session: &mut Session) -> bool {
+        session.restrict_to_one_call(self.restrictions.is_stateless);
+        session.in_transaction()
+    }
+
+    async fn end<T>(
+        &self,
+        session: &mut Turn,
+        began_in_block: bool,
+        outcome: Result<T>,
+    ) -> Result<T> {
+        let refusal = match session.in_transaction() && !began_in_block {
+            true if session.is_beside_block() => Some(already_open()),
+            true if self.restrictions.is_stateless => {
+                Some(needs_session_token("leaving a transaction open"))
+            }
+            _ => None,
+        };
+        let outcome = match (outcome, refusal) {
+            (outcome, Some(refusal)) => {
+                session.abandon_transaction().await;
+                // `COMMIT AND CHAIN` commits before it is refused.
+                let is_late = self.note_effects(session);
+                outcome.and(Err(if is_late { refusal.after_effect() } else { refusal }))
+            }
+            (Ok(value), None) => session.conclude().await.map(|()| value),
+            (Err(error), None) => {
+                session.fail().await;
+                Err(error)
+            }
+        };
+        outcome.map_err(|error| {
+            self.note_effects(session);
+            if error.is_in_doubt() || !self.notes.has_effects.load(Relaxed) {
+                return error;
+            }
+            // Flight SQL has no tags by which to confirm them.
+            let own = error.detail.clone().unwrap_or_default();
+            error.with_detail(
+                format!("Earlier statements of this call have taken effect. {own}").trim_end(),
+            )
+        })
+    }
+
+    /// Says whether there have been any since the last time.
+    fn note_effects(&self, session: &mut Session) -> bool {
+        let has_effects = session.take_effects();
+        self.notes.has_effects.fetch_or(has_effects, Relaxed);
+        has_effects
+    }
+
+    /// Returns the outcome of the last statement of `sql`, which `is_last` in its call too.
+    async fn run_text(
+        &self,
+        session: &mut Turn,
+        sql: &str,
+        parameters: Vec<Parameter>,
+        is_last: bool,
+    ) -> Result<Outcome> {
+        let mut outcome = Outcome::Done(Done::default());
+        let statements = session.parse_with_marks(sql).await?;
+        self.restrictions.check_writes(session, &statements)?;
+        let wanted = parameters_of(&statements);
+        if parameters.len() != wanted {
+            let given = parameters.len();
+            return Err(malformed(format!("{given} values were bound to {wanted} parameters")));
+        }
+        for (number, statement) in (1..).zip(&statements) {
+            if number > 1 {
+                session.interrupt().guard(finish(outcome)).await?;
+                next_statement(session).await?;
+            }
+            let is_last = is_last && number == statements.len();
+            let loses_changes =
+                statement.is_commit() && session.has_failed() && session.has_uncommitted_changes();
+            self.note_effects(session);
+            outcome = session.execute(statement, parameters.clone(), is_last).await?;
+            // Flight SQL has no tag by which to say so.
+            if loses_changes {
+                let message = "the transaction had failed, and was rolled back";
+                return Err(Error::new(SqlState::IN_FAILED_TRANSACTION, message));
+            }
+        }
+        Ok(outcome)
+    }
+}
+
+/// Arrow cannot hold every value, so the rows are converted once before they are sent for good.
+async fn before_commit(session: &Session, answer: Answer, numeric: ArrowNumeric) -> Result<Answer> {
+    let (schema, roundings) = (client_schema(answer.schema(), numeric), roundings_of(&answer));
+    let check = |batch| {
+        let meter = session.meter().clone();
+        paginate(vec![(None, batch)], schema.clone(), numeric, roundings.clone(), meter)
+            .map_ok(drop)
+    };
+    session.before_commit(answer, check).await
+}
+
+fn parameters_of(statements: &[Statement]) -> usize {
+    statements.iter().map(|it| it.parameter_count()).max().unwrap_or(0)
+}
+
+/// Each has the timeout that those before it have left.
+async fn next_statement(session: &Session) -> Result<()> {
+    session.interrupt().guard(async { Ok(()) }).await?;
+    session.end_statement();
+    session.begin_statement();
+    Ok(())
+}
+
+/// Reads past the rows, if there are any, and returns the tag.
+async fn finish(outcome: Outcome) -> Result<String> {
+    match outcome {
+        Outcome::Done(done) => Ok(done.tag),
+        Outcome::Rows(mut answer) => {
+            let mut rows = 0;
+            while let Some(batch) = answer.next(u64::MAX).await? {
+                rows += batch.num_rows() as u64;
+                tokio::task::consume_budget().await;
+            }
+            Ok(answer.tag(rows))
+        }
+    }
+}

@@ -1,0 +1,12 @@
+# led11: while a query that was taken over was open, replaced tables filled the disks
+
+**Found by** an independent test of other tests' leads. Beside a paused reader of a series, the eighth replacement of a table got 53100.
+
+**Cause.** Only a query's first owner pins its files. So no file of any table was purged while a query had been taken over, or waited to be.
+
+**Fix.** The keeper reads from the first part of such a query's journal which files it began with. Only those tables are held back, and only as of that revision.
+This also covers the time in which the query has no owner, which a pin by the new owner would not.
+
+**Cost.** The keeper decodes the start of each such journal once.
+
+**Test.** `test_led11_…` in `tests/bugs/test_worker_room.py`.

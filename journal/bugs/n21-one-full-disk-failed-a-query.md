@@ -1,0 +1,14 @@
+# n21: 53100 while the cluster's disks were under half full
+
+**Found by** a test of long queries under faults.
+
+**Cause.** A query that passed its line on one worker failed, however much room the others had. Tables, a smaller disk or stalls elsewhere can each make one worker fill first.
+
+**Fix.** The worker reports that the task has outgrown it, and the query goes on without that worker. It fails when no worker is left, or one slice has failed three times.
+Passing a `max_scratch_percent` that an administrator has lowered is still final.
+
+**Cost.** A query that fits nowhere fails later, after it has filled each disk that it uses.
+
+**Left.** An exchange's files stay until their query ends, one key must fit one disk, and of several large queries the largest is evicted and not suspended. The documents state these limits.
+
+**Tests.** `test_n21_…` in `tests/bugs/test_worker_room.py`. Two tests in `runtime/src/disk.rs` now expect `Failure::Outgrown`.

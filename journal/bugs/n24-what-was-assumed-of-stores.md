@@ -1,0 +1,17 @@
+# n24: stores and catalogs that follow their own documents were refused
+
+**How it showed.** Renewed S3 keys were never read. A directory bucket, a key with `//` and a large export to a store that wants equal parts gave 58030. An Iceberg catalog's
+`Retry-After` was ignored, and an unknown transform gave 0A000.
+
+**Found by** a reading of the services' documents.
+
+**Cause.** The code assumed what the usual servers do.
+
+**Fix.** Keys from `~/.aws` are read again, at most ten times a second. A listing whose page is in no order goes on by its token alone. Parts are equal up to 24 GiB.
+`Retry-After` is obeyed for up to 20 s in all, without a new login. An unknown transform is read as `void`, which rules out no file.
+
+**Cost.** The parts of one file of hundreds of GiB are up to twice as large as before.
+
+**Left.** A key with `//` is now refused by name, with 0A000: `object_store` has no path for it. One file of over 24 GiB still fails on a store that wants equal parts.
+
+**Tests.** `test_n24_…` in `tests/bugs/test_other_stores.py`. The sizes of parts have no test.

@@ -1,0 +1,15 @@
+# n32: a lost worker vanished, and the console stayed green
+
+**How it showed.** With two of six workers killed, the console said "4 of 4".
+
+**Found by** a review of the console.
+
+**Cause.** Nothing remembered a worker once its stream had ended.
+
+**Fix.** The scheduler keeps the names of those that went without a drain. Until each is back or retired, the console turns amber and names it, and `pivotwell_workers_lost` counts it.
+
+**Cost.** A coordinator that restarts forgets them.
+
+**Not changed.** `system.workers` still has only the workers that are connected. Programs count its rows, and wait for a name to leave it.
+
+**Tests.** `test_n32_…` in `tests/test_console.py`.

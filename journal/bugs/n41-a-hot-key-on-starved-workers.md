@@ -1,0 +1,18 @@
+# n41: with a hot key, a query did not finish on 240 starved workers
+
+**Found by** [the study of false alarms](../false-alarms.md#240-workers).
+
+**Showed.** With a thirtieth of a core each and no fault, 15 workers were called slow and 2 to 25 cut off. Neither query had ended at its limit, of 100 and 150 s.
+
+**Cause.** All readers of a hot key wait for its few holders, which got those called slow. Each verdict deleted outputs, stopped all readers and never expired.
+
+**Fix.** Waiting for the holder of a hot bucket is no complaint ([n29](n29-healthy-holders-were-called-slow.md)), and suspicion destroys no work ([n14](n14-stalls-destroyed-work.md)).
+
+The study's second run was repeated once, with the quick build and a limit of 420 s. It gave the exact answer in 140 s. Two workers were called slow,
+and 625 readers were made again, where 2,373 had been. The old program was never given that long, so only the counts compare.
+
+**Left.** Workers that starved still miss the deadline of a read. Three were called cut off, seven outputs could not be read, and 41% of the work was repeated.
+
+**Cost.** The ledger counts each hot bucket's rows by holder.
+
+**Test.** `n41_…` in `ledger/hot_buckets.rs`.

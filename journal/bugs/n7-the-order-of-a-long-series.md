@@ -1,0 +1,13 @@
+# n7: a long series came in any order
+
+**Found by** the fixer of [q140](q140-an-aggregate-of-rounds.md), which left it.
+
+**How it showed.** `WHERE g % 7 = 0 LIMIT 3` of three million began at 2,250,003, and the client got the slices as they ended.
+
+**Cause.** Slices were spread over the series, and a sort would have held back the first row of an endless one.
+
+**Fix.** The planner knows a series' order. For the client its slices run and are released in that order, as those of a sort are. Under a limit each slice keeps its first rows, and only the slices before the first unfinished one count as enough.
+
+**Cost.** A slow slice holds back those after it. A query's tables have one more field. Left: a subquery between a series of over a million rows and its limit or client, where only a sort of all rows would do.
+
+**Tests.** `test_n7_…` in `tests/test_implied_order.py`.

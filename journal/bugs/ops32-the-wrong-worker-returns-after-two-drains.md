@@ -1,0 +1,12 @@
+# ops32: after two drains, the first worker's return does not bring changes back (open)
+
+**Found by** an independent test of the fixes to the operator's tools.
+
+**How it shows.** Two of three workers get SIGTERM in turn, and the first starts again. Changes fail with 53000 until the second is back, or is retired. Nothing is lost.
+
+**Cause.** The first drain shrinks the set to two, which [n5](n5-drains-leave-one-replica.md) keeps, and a set of two needs both.
+
+**Tried,** on paper. To keep three through drains would mend it. But SIGTERM is a documented way to shrink a cluster to two, and a third replica that never returns
+would make every restore, and every reboot of all machines, wait for `ACCEPT CATALOG`.
+
+**Test.** `test_ops32_…` in `tests/bugs/test_histories.py`, expected to fail.

@@ -1,0 +1,172 @@
+"""Whatever a success or a deletion rests on is on the catalog's replicas."""
+
+import concurrent.futures
+import contextlib
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import psycopg
+import pytest
+
+from harness import disks
+from harness.cluster import Cluster, wait_until
+from tests.bugs.test_catalog import state_of
+from tests.bugs.test_recovery import ACCEPT, RECOVER, back_up, lose_catalog, records, started
+from tests.bugs.test_storage import run
+
+
+def test_rev1_a_statement_that_finds_nothing_to_do_waits_for_a_quorum(tmp_path):
+    idle = [
+        "DROP VIEW IF EXISTS gone",
+        "DROP TABLE IF EXISTS gone CASCADE",
+        "ALTER TABLE IF EXISTS gone SET (row_count = 5)",
+        "BEGIN; DROP TABLE IF EXISTS gone; COMMIT",
+        "DROP TABLE IF EXISTS gone; SELECT 1",
+    ]
+    with ThreadPoolExecutor(8) as pool, started(tmp_path) as cluster:
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        cluster.workers[1].kill()
+        outcomes = [pool.submit(state_of, cluster, sql) for sql in idle]
+        assert not wait(outcomes, timeout=2).done
+        cluster.restart(cluster.workers[1])
+        assert [it.result() for it in outcomes] == [None] * len(idle)
+
+
+def test_gap1_what_is_found_to_exist_is_confirmed_by_the_replicas(tmp_path):
+    (tmp_path / "a.csv").write_text("n\n1\n")
+    with started(tmp_path) as cluster:
+        for sql in [
+            "CREATE TABLE IF NOT EXISTS t AS SELECT 7 AS n",
+            "CREATE TABLE IF NOT EXISTS empty (n INT)",
+            "CREATE VIEW IF NOT EXISTS v AS SELECT 1",
+            f"CREATE EXTERNAL TABLE IF NOT EXISTS a STORED AS CSV LOCATION '{tmp_path}/a.csv'",
+        ]:
+            run(cluster, sql)
+            before = records(cluster.workers[0])
+            run(cluster, sql)
+            assert records(cluster.workers[0]) != before, sql
+        assert run(cluster, "SELECT n FROM t") == [(7,)]
+
+
+@pytest.mark.parametrize("kind", ["TABLE", "VIEW"])
+def test_sto3_two_jobs_that_move_a_relation_move_its_rows_once(tmp_path, kind):
+    with started(tmp_path) as cluster, cluster.connect() as one, cluster.connect() as two:
+        one.execute(f"CREATE {kind} staging AS SELECT 1 AS n; CREATE TABLE archive (n INT)")
+        for job in one, two:
+            job.execute("BEGIN; INSERT INTO archive SELECT n FROM staging")
+        one.execute(f"DROP {kind} IF EXISTS staging; COMMIT")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            two.execute(f"DROP {kind} IF EXISTS staging")
+        two.execute("COMMIT")
+        assert run(cluster, "SELECT n FROM archive") == [(1,)]
+
+        # A drop that found nothing takes nothing that comes later.
+        one.execute("BEGIN; DROP TABLE IF EXISTS staging; DROP VIEW IF EXISTS v")
+        two.execute("CREATE TABLE staging AS SELECT 2 AS n; CREATE VIEW v AS SELECT n FROM staging")
+        one.execute("COMMIT")
+        assert run(cluster, "SELECT n FROM v") == [(2,)]
+
+
+def await_deletions(cluster: Cluster) -> None:
+    """Returns once a table that is dropped now has lost its file."""
+    before = set(disks.copy_counts(cluster.workers))
+    run(cluster, "CREATE TABLE probe AS SELECT 1")
+    run(cluster, "DROP TABLE probe")
+    wait_until(lambda: set(disks.copy_counts(cluster.workers)) <= before, "a deletion")
+
+
+@pytest.mark.parametrize("catalog, is_running", [("postgres", True), ("sqlite", False)])
+def test_ops11_the_last_backup_keeps_its_files_through_a_recovery(tmp_path, catalog, is_running):
+    with started(tmp_path, catalog=catalog) as cluster:
+        monday = back_up(cluster)
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        if not is_running:
+            cluster.stop()
+        before = records(cluster.workers[0])
+        tuesday = back_up(cluster, "tuesday")
+        assert (records(cluster.workers[0]) != before) == is_running
+        if not is_running:
+            cluster.start()
+            wait_until(lambda: records(cluster.workers[0]) != before, "a record")
+        lose_catalog(cluster, monday)
+        run(cluster, RECOVER)
+        run(cluster, "DROP TABLE t")
+        await_deletions(cluster)
+        lose_catalog(cluster, tuesday)
+        assert run(cluster, ACCEPT) == []
+        assert run(cluster, "SELECT n FROM t") == [(1,)]
+
+
+@pytest.mark.parametrize("catalog, keeps_the_file", [("sqlite", True), ("postgres", False)])
+def test_ops2_a_recovery_revives_no_password_that_the_file_has_replaced(
+    tmp_path, catalog, keeps_the_file
+):
+    """With the file, its new password is first seen by the stale catalog."""
+
+    def is_valid(password: str) -> bool:
+        with contextlib.suppress(psycopg.OperationalError):
+            return bool(cluster.connect(user="admin", password=password))
+        return False
+
+    file = tmp_path / "password"
+    file.write_text("leaked")
+    with started(tmp_path, catalog=catalog, flags=["--admin-password-file", file]) as cluster:
+        admin = cluster.connect(user="admin", password="leaked")
+        admin.execute("CREATE USER root SUPERUSER PASSWORD 'root'")
+        backup = back_up(cluster)
+        admin.execute("CREATE VIEW v AS SELECT 1")
+        file.write_text("fresh")
+        if not keeps_the_file:
+            before = [records(it) for it in cluster.workers]
+            cluster.restart(cluster.coordinator)
+            wait_until(lambda: all(records(it) not in before for it in cluster.workers), "a record")
+            at = cluster._command.index(file)
+            del cluster._command[at - 1 : at + 1]
+        lose_catalog(cluster, backup)
+        cluster.connect(user="root", password="root").execute(RECOVER)
+        assert list(filter(is_valid, ["leaked", "fresh"])) == ["fresh"]
+
+
+@pytest.mark.parametrize("kinds", [["EXTERNAL TABLE"], ["TABLE", "VIEW"]], ids=" and ".join)
+def test_rec25_a_query_sees_all_or_nothing_of_a_commit_that_moves_rows(tmp_path, kinds):
+    doubled = """SELECT count(*) - count(DISTINCT n)
+        FROM (SELECT n FROM archive UNION ALL SELECT n FROM inbox) t"""
+
+    def create(n: int) -> str:
+        (file := tmp_path / f"{n}.csv").write_text(f"n\n{n}\n")
+        external = f"(n INT) STORED AS CSV LOCATION '{file}' OPTIONS ('format.has_header' 'true')"
+        rows = external if len(kinds) == 1 else f"AS SELECT {n} AS n"
+        return f"CREATE {kinds[n % len(kinds)]} inbox {rows}"
+
+    def move() -> None:
+        for n in range(60):
+            drop = f"DROP {kinds[n % len(kinds)].split()[-1]} inbox"
+            run(cluster, f"INSERT INTO archive SELECT n FROM inbox; {drop}; {create(n + 1)}")
+
+    def read(_) -> None:
+        with cluster.connect() as session:
+            while not moving.done():
+                assert session.execute(doubled).fetchone() == (0,)
+
+    with started(tmp_path) as cluster, concurrent.futures.ThreadPoolExecutor(5) as pool:
+        run(cluster, f"CREATE TABLE archive (n INT); {create(0)}")
+        moving = pool.submit(move)
+        list(pool.map(read, range(4)))
+        moving.result()
+
+
+def test_sto10_a_view_is_replaced_only_if_it_is_as_the_transaction_saw_it(tmp_path):
+    with started(tmp_path) as cluster, cluster.connect() as one, cluster.connect() as two:
+        one.execute("CREATE VIEW pending AS SELECT 0 AS n; CREATE TABLE archive (n INT)")
+        for n, replace in enumerate(["DROP VIEW pending; CREATE", "CREATE OR REPLACE"], 1):
+            for job in one, two:
+                job.execute("BEGIN; INSERT INTO archive SELECT n FROM pending")
+            one.execute(end := f"{replace} VIEW pending AS SELECT {n} AS n; COMMIT")
+            with pytest.raises(psycopg.errors.SerializationFailure):
+                two.execute(end)
+            two.execute("ROLLBACK")
+        assert run(cluster, "SELECT n FROM archive ORDER BY n") == [(0,), (1,)]
+
+        two.execute("BEGIN; CREATE OR REPLACE VIEW v AS SELECT 2")
+        one.execute("CREATE VIEW v AS SELECT 1")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            two.execute("COMMIT")

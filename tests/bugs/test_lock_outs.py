@@ -1,0 +1,105 @@
+"""A user who is demoted or locked out cannot undo that, and a reader sees only her own."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster, wait_until
+from tests.bugs.test_security import started
+from tests.bugs.test_storage import small_cluster
+
+
+def log_in(cluster: Cluster, user: str, password: str | None = None) -> psycopg.Connection:
+    return cluster.connect(user=user, password=password or user)
+
+
+def state_of(connection: psycopg.Connection, sql: str) -> str | None:
+    try:
+        connection.execute(sql)
+    except psycopg.Error as error:
+        return error.sqlstate or "no connection"
+    return None
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with started(tmp_path) as cluster:
+        yield cluster
+
+
+def test_sec3_what_waits_for_a_quorum_does_not_commit_after_a_demotion(cluster):
+    waiting = [
+        "ALTER USER ada SUPERUSER",
+        "CREATE USER mole SUPERUSER PASSWORD 'mole'",
+        "GRANT pg_read_all_data TO ada",
+        "DROP TABLE staff",
+        "ALTER WORKER 'worker-0' RESUME",
+    ]
+    active = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'ada' AND state = 'active'"
+    is_admin = "SELECT is_admin FROM system.users WHERE name = 'ada'"
+    with ThreadPoolExecutor(8) as pool, log_in(cluster, "root") as root:
+        root.execute("ALTER USER ada SUPERUSER")
+        cluster.workers[1].kill()
+        short = "SELECT 1 FROM system.tables WHERE files_under_replicated > 0"
+        wait_until(lambda: root.execute(short).fetchall(), "the worker to be missed")
+        hers = [pool.submit(state_of, log_in(cluster, "ada"), sql) for sql in waiting]
+        wait_until(lambda: root.execute(active).fetchone() == (len(waiting),), "her statements")
+        demotion = pool.submit(state_of, log_in(cluster, "root"), "ALTER USER ada NOSUPERUSER")
+        wait_until(lambda: root.execute(is_admin).fetchone() == (False,), "the demotion")
+        cluster.restart(cluster.workers[1])
+        assert demotion.result() is None
+        assert [it.result() for it in hers] == ["42501"] * len(waiting)
+        assert root.execute(is_admin).fetchone() == (False,)
+
+
+def test_led1_password_null_ends_the_open_sessions(cluster):
+    reader, setter = log_in(cluster, "ada"), log_in(cluster, "ada")
+    log_in(cluster, "root").execute("ALTER USER ada PASSWORD NULL")
+    assert state_of(setter, "ALTER USER ada PASSWORD 'again'") in ["28000", "no connection"]
+    assert state_of(reader, "SELECT 1") in ["28000", "no connection"]
+    with pytest.raises(psycopg.OperationalError, match="authentication failed"):
+        log_in(cluster, "ada", "again")
+
+
+def test_led1_a_session_cannot_take_back_a_password_that_was_replaced(cluster):
+    thief, accomplice = log_in(cluster, "ada"), log_in(cluster, "ada")
+    accomplice.execute("BEGIN; ALTER USER ada PASSWORD 'stolen'")
+    log_in(cluster, "root").execute("ALTER USER ada PASSWORD 'fresh'")
+    assert state_of(thief, "ALTER USER ada PASSWORD 'stolen'") == "42501"
+    assert state_of(accomplice, "COMMIT") == "42501"
+    with log_in(cluster, "ada", "fresh") as ada:
+        ada.execute("ALTER USER ada PASSWORD 'one'")
+        ada.execute("BEGIN; ALTER USER ada PASSWORD 'two'; ROLLBACK")
+        ada.execute("ALTER USER ada PASSWORD 'three'")
+    assert log_in(cluster, "ada", "three").execute("SELECT 1").fetchall() == [(1,)]
+
+
+def test_rec11_only_an_administrator_sees_the_ids_of_disks(cluster):
+    seen = "SELECT count(disk) FROM system.workers"
+    assert [log_in(cluster, it).execute(seen).fetchone() for it in ["ada", "root"]] == [(0,), (2,)]
+
+
+def test_led16_a_view_does_not_tell_its_reader_who_made_it(cluster):
+    root, ada = log_in(cluster, "root"), log_in(cluster, "ada")
+    root.execute("CREATE VIEW v AS SELECT 1; GRANT SELECT ON v TO ada")
+    assert sorted(ada.execute("SELECT rolname FROM pg_roles")) == [("ada",), ("pivotwell",)]
+    owner = "SELECT viewowner FROM pg_views WHERE viewname = 'v'"
+    assert [it.execute(owner).fetchone() for it in [ada, root]] == [("pivotwell",), ("root",)]
+
+
+def test_sec3_an_export_is_not_published_after_a_demotion(tmp_path):
+    export = f"COPY (SELECT * FROM generate_series(1, 5)) TO '{tmp_path}/a.csv'"
+    began = "SELECT 1 FROM system.queries WHERE sql LIKE 'COPY%'"
+    demoted = "SELECT 1 FROM system.users WHERE NOT is_admin"
+    with ThreadPoolExecutor() as pool, small_cluster(tmp_path, workers=1) as cluster:
+        root = cluster.connect()
+        for name in "root", "ada":
+            root.execute(f"CREATE USER {name} SUPERUSER PASSWORD '{name}'")
+        cluster.workers[0].pause()
+        exporting = pool.submit(state_of, log_in(cluster, "ada"), export)
+        wait_until(lambda: root.execute(began).fetchall(), "the export")
+        pool.submit(state_of, log_in(cluster, "root"), "ALTER USER ada NOSUPERUSER")
+        wait_until(lambda: root.execute(demoted).fetchall(), "the demotion")
+        cluster.workers[0].resume()
+        assert (exporting.result(), (tmp_path / "a.csv").exists()) == ("42501", False)

@@ -1,0 +1,144 @@
+"""A worker that is `retired` can be removed, and nothing is lost."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from harness import disks
+from harness.cluster import Cluster, Node, wait_until
+from tests.bugs.faulty_disk import during, with_faulty_disks
+from tests.bugs.test_histories import add_worker
+from tests.bugs.test_recovery import back_up
+from tests.bugs.test_storage import error_of, run, small_cluster
+
+ONE_COPY = "CREATE TABLE t WITH (copies = 1) AS SELECT 1 AS n"
+LISTED = "SELECT 1 FROM system.workers WHERE stored_files > 0"
+#: Several of the keeper's rounds.
+SETTLING_SECONDS = 4
+
+
+def begin_to_retire(cluster: Cluster, worker: Node) -> None:
+    run(cluster, f"ALTER WORKER '{worker.name}' RETIRE")
+
+
+def wait_for_state(cluster: Cluster, worker: Node, state: str | None) -> None:
+    wait_until(lambda: disks.worker_states(cluster).get(worker.name) == state, f"it to be {state}")
+
+
+def holder_in(cluster: Cluster) -> Node:
+    return next(it for it in cluster.workers if disks.copies_on(it))
+
+
+def test_rec17_a_copy_that_cannot_be_read_for_a_while_is_moved_before_its_worker_retires(tmp_path):
+    with with_faulty_disks(tmp_path, workers=3) as cluster:
+        run(cluster, ONE_COPY)
+        holder = holder_in(cluster)
+        with during(cluster, "UNREADABLE"):
+            assert error_of(cluster, "SELECT n FROM t")
+            time.sleep(SETTLING_SECONDS / 2)
+            wait_until(lambda: not run(cluster, LISTED), "the copy to be taken off the list")
+            begin_to_retire(cluster, holder)
+            time.sleep(SETTLING_SECONDS)
+            assert disks.worker_states(cluster)[holder.name] != "retired"
+        wait_for_state(cluster, holder, "retired")
+        holder.kill()
+        assert run(cluster, "SELECT n FROM t") == [(1,)]
+
+
+def test_ops17_a_worker_is_not_retired_while_its_absent_disk_has_an_only_copy(tmp_path):
+    with small_cluster(tmp_path, workers=3) as cluster:
+        run(cluster, ONE_COPY)
+        holder = holder_in(cluster)
+        holder.kill()
+        disk = holder.dir.rename(tmp_path / "unmounted")
+        cluster.restart(holder)
+        wait_for_state(cluster, holder, "active")
+        begin_to_retire(cluster, holder)
+        time.sleep(SETTLING_SECONDS)
+        assert disks.worker_states(cluster)[holder.name] != "retired"
+
+        holder.kill()
+        holder.dir.rename(tmp_path / "mount point")
+        disk.rename(holder.dir)
+        cluster.restart(holder)
+        wait_for_state(cluster, holder, "retired")
+        holder.kill()
+        assert run(cluster, "SELECT n FROM t") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "ending",
+    [("COMMIT", "DROP TABLE t"), ("DROP TABLE t", "CREATE VIEW v AS SELECT 1", "COMMIT")],
+    ids=["after", "before"],
+)
+def test_rec16_a_held_cursor_keeps_its_own_files_if_they_are_dropped_around_the_commit(
+    tmp_path, ending
+):
+    rows = 1_500_000
+    with small_cluster(tmp_path, workers=4, disk="2GiB") as cluster, cluster.connect() as reader:
+        reader.execute("BEGIN")
+        reader.execute(f"CREATE TABLE t AS SELECT md5(g::text) s FROM generate_series(1, {rows}) g")
+        # Its answer is far larger than what is computed ahead of the client.
+        reader.execute("DECLARE c CURSOR WITH HOLD FOR SELECT repeat(s, 8) FROM t")
+        files = set(disks.copy_counts(cluster.workers))
+        time.sleep(SETTLING_SECONDS / 2)
+        for statement in ending:
+            reader.execute(statement)
+        time.sleep(SETTLING_SECONDS)
+        leaving = [it for it in cluster.workers if min(files) in disks.copy_counts([it])][:2]
+        for worker in leaving:
+            begin_to_retire(cluster, worker)
+            wait_for_state(cluster, worker, "retired")
+            worker.kill()
+        assert set(disks.copy_counts([it for it in cluster.workers if it not in leaving])) >= files
+        assert reader.execute("MOVE ALL IN c").statusmessage == f"MOVE {rows}"
+
+
+def test_ops6_the_files_of_a_backup_do_with_the_workers_that_stay(tmp_path):
+    short = "SELECT sum(files_under_replicated) FROM system.tables"
+    with small_cluster(tmp_path, workers=3) as cluster:
+        run(cluster, "CREATE TABLE t WITH (copies = 3) AS SELECT 1 AS n")
+        (kept,) = disks.copy_counts(cluster.workers)
+        back_up(cluster)
+        run(cluster, "CREATE OR REPLACE TABLE t WITH (copies = 1) AS SELECT * FROM t")
+        for staying in (2, 1):
+            begin_to_retire(cluster, cluster.workers[staying])
+            wait_for_state(cluster, cluster.workers[staying], "retired")
+            assert disks.copy_counts(cluster.workers[:staying])[kept] == staying
+        wait_until(lambda: run(cluster, short) == [(0,)], "no file to be short")
+
+
+@pytest.mark.parametrize("catalog", ["sqlite", "postgres"])
+def test_led12_a_worker_stays_retired_on_an_empty_folder_until_it_is_resumed(tmp_path, catalog):
+    with small_cluster(tmp_path, workers=3, catalog=catalog) as cluster:
+        worker = cluster.workers[0]
+        begin_to_retire(cluster, worker)
+        wait_for_state(cluster, worker, "retired")
+        worker.kill()
+        wait_for_state(cluster, worker, None)
+        cluster.restart(worker, empty_disk=True)
+        wait_for_state(cluster, worker, "retired")
+        for number in range(4):
+            run(cluster, f"CREATE TABLE t{number} AS SELECT 1 AS n")
+        assert not run(cluster, f"{LISTED} AND name = '{worker.name}'")
+        run(cluster, f"ALTER WORKER '{worker.name}' RESUME")
+        wait_for_state(cluster, worker, "active")
+        run(cluster, "CREATE TABLE t WITH (copies = 3) AS SELECT 1 AS n")
+
+
+def test_ops12_a_replica_that_drains_waits_to_hand_over(tmp_path):
+    """While one of two replicas is paused, the set cannot take the new worker in."""
+    with small_cluster(tmp_path) as cluster:
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        paused, leaving = cluster.workers
+        paused.pause()
+        wait_for_state(cluster, paused, "silent")
+        wait_for_state(cluster, add_worker(cluster, "new", tmp_path / "new"), "active")
+        os.kill(leaving.pid, signal.SIGTERM)
+        time.sleep(2 * SETTLING_SECONDS)
+        paused.resume()
+        wait_until(lambda: not leaving.alive, "it to leave")
+        assert "drained" in cluster.log_of(leaving)
+        assert run(cluster, "CREATE VIEW w AS SELECT 1") == []
