@@ -17,3 +17,7 @@ but delimiters is a row of NULLs, as in PostgreSQL.
 
 **Second try.** Of 42 more columns, these were still text: `#DIV/0!`, `+5.5`, `5.`, a typographic minus, `1,20,000`, `9/1/26`, `02-Jan-26`, `Jan 2, 2026`, `2026/9/1`, an hour of one digit, and `n/a` if it came before `1e-05`. They are now refused. These were refused needlessly, and are text again: `192.168.100.5`, `555.123.4567`, `1.100.0`, `12-34-5678` and `10 Main 1234`.
 Still text are `9%`, `<0.1`, `(1,200.00)`, `1 200` with a plain space, `9:00`, and numbers of over 38 digits.
+
+**The remainder.** Percentages, amounts with a currency or a common unit, `<0.1`, `(1,200.00)`, `9:00`, `09:00 PM` and digits of other scripts are now refused too.
+`1 200` is refused only among values of other lengths, since telephone numbers look the same, and sort rightly. `09:00` stays text for that reason.
+A number of over 38 digits is a plain `numeric`. A value with a unit that the patterns do not know is still text.

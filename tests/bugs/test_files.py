@@ -474,7 +474,8 @@ def place(request, store, tmp_path):
 
 
 def test_f2_an_unfinished_export_inside_a_table_is_passed_over(db, tmp_path, place):
-    for folder, marks in enumerate([[], ["_SUCCESS", "_staging-1/a.tmp"], ["_staging-1/a.tmp"]]):
+    staged, earlier = (f"_staging-{'1' * digits}/a.tmp" for digits in (56, 32))
+    for folder, marks in enumerate([[], ["_SUCCESS", staged], [staged], [earlier]]):
         for name in ["part-00001.parquet", *marks]:
             write(tmp_path / f"day={folder}" / name, id=[folder])
     attach(db, place())

@@ -431,7 +431,7 @@ def test_f2_an_export_that_begins_between_two_pages_is_not_read_in_part(store, r
     for file in "abc":
         put(store, f"{name}/{file}.parquet", id=[1])
     external(root, name)
-    for key in ("out/_staging-1/1.tmp", "out/part-00000.parquet"):
+    for key in (f"out/_staging-{'1' * 56}/1.tmp", "out/part-00000.parquet"):
         put(store, f"{name}/{key}", id=[1])
     mark = rb"<Contents><Key>[^<]*_staging.*?</Contents>"
 

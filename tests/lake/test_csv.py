@@ -14,7 +14,7 @@ def write(tmp_path):
 
 
 def test_files_are_matched_by_header(client, name, write, tmp_path):
-    write(first="a,b\n1,2\n", second="b,a\n20,10\n", third="c,a,b\nx,100,200\n", empty="")
+    write(first="a,b\n1,2\n", second="b,a\n20,10\n", third="c,a,b\nx,100,200\n")
     client.execute(create(name, tmp_path, "CSV"))
     client.execute(create(f"{name}_declared (b INT, a INT)", tmp_path, "CSV"))
     client.execute(f"CREATE TABLE {name}_stored (a INT, b INT)")
@@ -66,7 +66,7 @@ INFERRED = [
     (["1.5", "00.5"], str),
     (["1", "1e+999"], str),
     (["nan", "inf"], str),
-    (["1", "9" * 39], str),
+    (["1", "9" * 39], Decimal),
     (["2026-01-02", "2026-02-30"], str),
     (["2026-01-02 00:00:00", "2026-01-02 00:00:00+02"], str),
     (["-5", "9223372036854775807"], int),
@@ -223,6 +223,16 @@ def test_f47_a_load_takes_force_null(client, name, write, tmp_path):
         (['"Jan 2, 2026"', '"December 1, 2026"'], "Jan 2, 2026"),
         (["2026/9/1", "2026/10/01"], "2026/9/1"),
         (["2026-01-02 10:00", "2026-01-02 9:00"], "2026-01-02 9:00"),
+        (["10:00", "9:00"], "9:00"),
+        (["09:00 PM", "10:00 AM"], "09:00 PM"),
+        (["9%", "10%"], "9%"),
+        (["$9", "$10"], "$9"),
+        (['"9,50 €"', "10 €"], "9,50 €"),
+        (["9 kg", "10 kg"], "9 kg"),
+        (["9", "<0.1"], "<0.1"),
+        (["9", '"(1,200.00)"'], "(1,200.00)"),
+        (["900", "1 200"], "1 200"),
+        (["९", "१२"], "९"),
     ],
 )
 def test_f48_numbers_and_dates_are_not_taken_for_text(client, name, write, tmp_path, fields, odd):
@@ -253,6 +263,8 @@ def test_f48_a_word_is_noticed_also_before_the_numbers(client, name, write, tmp_
         ["12-34-5678"],
         ["10 Main 1234"],
         ["+4755", "+4766"],
+        ["555 123 456", "555 123 457"],
+        ["09:00", "10:00", "closed"],
         ["2026/09/01", "2026/10/01"],
     ],
 )
@@ -314,7 +326,6 @@ def test_lak5_a_folders_mark_hides_no_files(lake, client, name, below):
         assert client.run(f"SELECT count(*) FROM {table}").rows == [(2,)]
 
 
-@pytest.mark.xfail(strict=False, reason="led5: an emptied file is passed over")
 def test_led5_a_file_that_has_lost_even_its_header(client, name, folder):
     folder("a.csv", b"kg\n1\n")
     folder("b.csv", b"kg\n10\n")
@@ -325,12 +336,20 @@ def test_led5_a_file_that_has_lost_even_its_header(client, name, folder):
         assert_fails(client, sql, "22P04", "b.csv")
 
 
+def test_empty_parts_of_a_finished_job_and_marks_are_read(client, name, folder):
+    folder("day=1/part-00000-a-c000.csv", b"kg\n1\n")
+    for empty in ("_SUCCESS", "day=1/part-00001-a-c000.csv", "DONE"):
+        folder(empty, b"")
+    for table, below in [(name, ""), (f"{name}_day", "/day=1")]:
+        client.execute(create(table, folder.location + below, "CSV"))
+        assert client.run(f"SELECT kg FROM {table}").rows == [(1,)]
+
+
 @pytest.mark.parametrize("header", ["column_1,column_2\n", ""])
 @pytest.mark.parametrize(
     ("later", "query", "answer"),
     [("100", "max(column_2)", 100), ("100", "sum(column_2)", 109), ("x1", "max(column_2)", "x1")],
 )
-@pytest.mark.xfail(strict=False, reason="lak4: the column stays text")
 def test_lak4_a_column_that_was_empty_gets_its_type(
     client, name, write, tmp_path, header, later, query, answer
 ):
@@ -341,7 +360,6 @@ def test_lak4_a_column_that_was_empty_gets_its_type(
     assert client.run(f"SELECT {query} FROM {name}").rows == [(answer,)]
 
 
-@pytest.mark.xfail(strict=False, reason="lak4: the column stays text")
 def test_lak4_numbers_beyond_the_survey_are_not_text(client, name, write, tmp_path):
     start = "pad,toll\n" + f"{'x' * 999},\n" * 1100
     write(long=f"{start}x,free\n", **{f"f{at}": "pad,toll\nx,\n" for at in range(63)})
@@ -353,7 +371,6 @@ def test_lak4_numbers_beyond_the_survey_are_not_text(client, name, write, tmp_pa
 
 
 @pytest.mark.parametrize("columns", ["*", "id, kg"])
-@pytest.mark.xfail(strict=False, reason="lak10: a new column is passed over")
 def test_lak10_a_new_column_joins_its_table(client, name, folder, columns):
     folder("a.csv", b"id\n1\n")
     client.execute(create(name, folder.location, "CSV"))
@@ -364,7 +381,6 @@ def test_lak10_a_new_column_joins_its_table(client, name, folder, columns):
 
 
 @pytest.mark.parametrize("header", [b"id\n", b""])
-@pytest.mark.xfail(strict=False, reason="lak11: folders of CSV are no columns")
 def test_lak11_folders_become_columns(client, name, folder, header):
     folder("depot=OSL/_shift=1/a.csv", header + b"1\n")
     options, columns = f"OPTIONS ('header' '{bool(header)}')", "(depot TEXT, key INT, _shift INT)"
@@ -378,7 +394,6 @@ def test_lak11_folders_become_columns(client, name, folder, header):
         assert client.run(f"SELECT * FROM {table} ORDER BY 2").rows == [("OSL", 1, 1), (None, 2, 2)]
 
 
-@pytest.mark.xfail(strict=False, reason="lak11: folders of CSV are no columns")
 def test_lak11_a_folders_column_does_not_rename_a_field(client, name, folder):
     folder("day=7/a.csv", b"id,v\n1,100\n")
     client.execute(create(f"{name} (id INT, day INT)", folder.location, "CSV"))

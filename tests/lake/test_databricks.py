@@ -91,7 +91,6 @@ def test_f45_a_removed_name_that_is_used_again_is_not_passed_over(client, name, 
     assert_fails(client, f"SELECT * FROM {name}", "42809", "data.parquet", "_committed_1")
 
 
-@pytest.mark.xfail(strict=False, reason="f45: a part of a write is seen")
 def test_f45_a_write_counts_once_it_is_committed_in_every_folder(client, name, folder, write):
     old = write(1, 1, under="day=1/")
     write.commit(1, old, under="day=1/")

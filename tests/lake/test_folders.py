@@ -119,7 +119,6 @@ def test_led3_a_link_doubles_no_rows(client, name, folder, tmp_path, links, days
 
 
 @pytest.mark.parametrize("ending", ["20260301", "1", "cafe"])
-@pytest.mark.xfail(strict=False, reason="lak14: the parts are hidden")
 def test_lak14_somebody_elses_staging_folder_hides_no_part(client, name, folder, ending):
     for path in ("part-00000.parquet", "z.parquet", f"_staging-{ending}/a.parquet"):
         folder(path)

@@ -300,7 +300,6 @@ def test_sec2_a_required_field_of_a_null_struct_is_null(lake, client, name):
         assert client.run(f"SELECT count({field}), sum({field}) FROM {name}").rows == [(2, 15)]
 
 
-@pytest.mark.xfail(strict=False, reason="lak6: false bounds skip rows")
 def test_lak6_false_bounds_of_an_added_file_skip_no_row(lake, client, name, tmp_path):
     rows, bounds = pa.table({"k": [1, 9, 5]}), (struct.pack("<q", 1), struct.pack("<q", 5))
     (tmp_path / "a.parquet").write_bytes(written_by("fastparquet-python", rows, bounds))
@@ -310,7 +309,6 @@ def test_lak6_false_bounds_of_an_added_file_skip_no_row(lake, client, name, tmp_
     assert client.run(f"SELECT k FROM {name} WHERE k = 9").rows == [(9,)]
 
 
-@pytest.mark.xfail(strict=False, reason="lak8: the columns can change")
 def test_lak8_repeatable_read_holds_a_table_to_its_columns(client, name, table):
     query = f"SELECT max(depot) FROM {name}"
     client.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; {query}")
@@ -322,7 +320,6 @@ def test_lak8_repeatable_read_holds_a_table_to_its_columns(client, name, table):
 
 
 @pytest.mark.parametrize("before", [200, datetime.date(2026, 3, 1)])
-@pytest.mark.xfail(strict=False, reason="lak9: the table is called corrupt")
 def test_lak9_a_table_that_was_replaced_with_another_type(lake, client, name, before):
     """As Spark's `CREATE OR REPLACE TABLE`: a column keeps its id, and the old schema is kept."""
     old, new = pa.table({"v": [before]}), pa.table({"v": ["north"]})

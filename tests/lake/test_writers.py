@@ -226,7 +226,6 @@ def test_lak7_a_stranger_is_noticed_among_many_files(client, name, tmp_path, nam
     [("bpchar", "ab  ", "ab"), ("name", "é" * 35, "é" * 31)],
     ids=["bpchar", "name"],
 )
-@pytest.mark.xfail(strict=False, reason="led7: it is read as plain text")
 def test_led7_a_declared_text_is_cut_as_by_a_cast(client, name, tmp_path, source, kind, text, kept):
     path = tmp_path / (f"v={text}" if source == "folder" else "plain") / "a"
     path.parent.mkdir()
@@ -238,7 +237,6 @@ def test_led7_a_declared_text_is_cut_as_by_a_cast(client, name, tmp_path, source
     assert found == [(kept, len(kept))]
 
 
-@pytest.mark.xfail(strict=False, reason="led7: it is read as plain text")
 def test_led7_so_are_the_items_of_an_array(client, name, tmp_path):
     (tmp_path / "a.parquet").write_bytes(file(v=[["ab  ", None]]))
     client.execute(create(f"{name} (v BPCHAR[])", tmp_path))

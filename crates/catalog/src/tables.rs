@@ -229,7 +229,8 @@ pub(crate) fn save(db: &Transaction, before: &Arc<ByName>, after: &Arc<ByName>) 
     let sql = "INSERT INTO tables
             (id, version, name, location, schema, declared, statistics, analyzed_at, format)
         VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)
-        ON CONFLICT (id) DO UPDATE SET version = $2, schema = $5, statistics = $7, analyzed_at = $8";
+        ON CONFLICT (id) DO UPDATE
+        SET version = $2, schema = $5, statistics = $7, analyzed_at = $8, format = $9";
     db.execute_each(sql, rows.collect::<Result<Vec<_>>>()?).map(drop)
 }
 

@@ -40,6 +40,10 @@ impl Rounding {
     }
 }
 
+pub fn plain_numeric() -> DataType {
+    DataType::Struct(vec![Field::new("__numeric", DataType::Utf8, true)].into())
+}
+
 pub fn is_plain_numeric(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Struct(fields)
         if matches!(&fields[..], [only] if only.name() == "__numeric"))

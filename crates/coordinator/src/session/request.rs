@@ -202,6 +202,9 @@ impl Request {
             let planned = plan(self).await;
             if planned.as_ref().is_err_and(|error| error.state == SqlState::UNDEFINED_COLUMN) {
                 tables.look_for_columns(&self.pinned)?;
+            } else if planned.as_ref().is_err_and(|it| it.state == SqlState::UNDEFINED_FUNCTION) {
+                // A column that has been empty may be waiting for its type.
+                tables.look_for_wanted_columns(&self.pinned)?;
             } else if planned.is_ok() && !matches!(self.purpose, Purpose::Describing) {
                 // The optimizer may have dropped a scan, by types that its files would have changed.
                 tables.look_for_wanted_columns(&self.pinned)?;

@@ -7,7 +7,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use memchr::{memchr, memchr2};
 use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
 
-use super::infer::keeps;
+use super::infer::{Candidates, keeps};
 use super::{OtherDelimiters, Record, bad_line, closing_quote, is_escape};
 use crate::scan::{Cast, Rules};
 use pivotwell_runtime::batch::batch_of;
@@ -33,14 +33,15 @@ pub struct Decoder {
 }
 
 impl Decoder {
-    /// Records have all of `columns`, and batches those at `positions`.
+    /// Records have all of `columns` that no folder gives, and batches those at `positions`.
     pub fn new(csv: Csv, columns: &Schema, positions: &[usize], cast: Cast) -> Result<Self> {
         let output = Arc::new(columns.project(positions).map_err(Error::internal)?);
         let rules = output.fields().iter().map(|column| Rules::of(column)).collect();
         let bare = |it: &FieldRef| Field::new(it.name(), it.data_type().clone(), it.is_nullable());
         let output = Arc::new(Schema::new(output.fields().iter().map(bare).collect::<Vec<_>>()));
-        let width = columns.fields().len();
-        let places = (0..width).map(|field| positions.iter().position(|&at| at == field)).collect();
+        let all = 0..columns.fields().len();
+        let in_records = all.filter(|&at| !Rules::of(columns.field(at)).is_only_in_folders);
+        let places = in_records.map(|field| positions.iter().position(|&at| at == field)).collect();
         let texts = positions.iter().map(|_| StringViewBuilder::new()).collect();
         let (positions, (absent, lines, unquoted)) = (positions.to_vec(), Default::default());
         Ok(Self { csv, cast, output, rules, positions, places, absent, texts, lines, unquoted })
@@ -53,10 +54,10 @@ impl Decoder {
                 |column: Option<usize>| self.positions.iter().position(|&at| Some(at) == column);
             self.places =
                 places_in(header, &self.csv.names, file)?.into_iter().map(place).collect();
-            let absent = (0..self.texts.len()).filter(|&it| !self.places.contains(&Some(it)));
-            let given = |name: &str| file.constants.iter().find(|it| it.0 == name)?.1.clone();
-            self.absent = absent.map(|it| (it, given(self.output.field(it).name()))).collect();
         }
+        let absent = (0..self.texts.len()).filter(|&it| !self.places.contains(&Some(it)));
+        let given = |name: &str| file.constants.iter().find(|it| it.0 == name)?.1.clone();
+        self.absent = absent.map(|it| (it, given(self.output.field(it).name()))).collect();
         Ok(())
     }
 
@@ -123,8 +124,12 @@ impl Decoder {
     /// The rows since the last call.
     pub fn finish(&mut self, file: &File) -> Result<RecordBatch> {
         let lines = std::mem::take(&mut self.lines);
-        let columns = self.texts.iter_mut().zip(self.output.fields()).map(|(texts, column)| {
+        let columns = self.texts.iter_mut().zip(self.output.fields()).zip(&self.rules);
+        let columns = columns.map(|((texts, column), rules)| {
             let texts = texts.finish();
+            if rules.is_untyped {
+                check_are_words(&texts, column, file, &lines)?;
+            }
             let is_changed = |text: Option<&str>| text.is_some_and(|it| !keeps(column.data_type(), it));
             if self.csv.is_inferred && let Some(row) = texts.iter().position(is_changed) {
                 return Err(unfit(texts.value(row), column, file, lines[row]).with_hint(
@@ -144,6 +149,27 @@ impl Decoder {
         let columns = columns.collect::<Result<_>>()?;
         batch_of(self.output.clone(), columns, lines.len()).map_err(Error::internal)
     }
+}
+
+/// Numbers and dates must not be read as text only because their column was empty where it was surveyed.
+fn check_are_words(
+    texts: &StringViewArray,
+    column: &Field,
+    file: &File,
+    lines: &[u64],
+) -> Result<()> {
+    let values = texts.iter().zip(lines).filter_map(|(text, line)| Some((text?, *line)));
+    let mut values = values.filter(|it| !it.0.trim().is_empty()).peekable();
+    let Some(&(_, line)) = values.peek() else { return Ok(()) };
+    let mut types = Candidates::default();
+    values.for_each(|(text, _)| types.see(text.as_bytes()));
+    if types.best().is_string() && types.obstacle().is_none() {
+        return Ok(());
+    }
+    let what = format!("column \"{}\" has numbers or dates, and was taken for text", column.name());
+    Err(bad_line(SqlState::INVALID_TEXT_REPRESENTATION, file, line, &what).with_hint(
+        "It was empty in the rows that told the types. Declare the columns in CREATE EXTERNAL TABLE.",
+    ))
 }
 
 /// Whether a field says nothing, quoted or not. Some programs quote every field, and only a text can
@@ -202,7 +228,8 @@ pub fn places_in(header: &[String], names: &[String], file: &File) -> Result<Vec
     let places: Vec<_> = header.iter().map(|own| names.iter().position(|it| it == own)).collect();
     let count = |among: &[String], name: &String| among.iter().filter(|it| *it == name).count();
     let twice = names.iter().find(|it| count(header, it) > 1 || count(names, it) > 1);
-    let missing = names.iter().find(|name| !header.contains(name));
+    let is_given = |name: &str| file.constants.iter().any(|it| it.0.eq_ignore_ascii_case(name));
+    let missing = names.iter().find(|name| !header.contains(name) && !is_given(name));
     let what = match (twice, missing, header.iter().find(|own| !names.contains(own))) {
         (Some(name), ..) => format!("the name \"{name}\" is ambiguous"),
         (_, Some(missing), Some(other)) => {

@@ -3,12 +3,14 @@
 
 use arrow::compute::kernels::cast_utils::{Parser, string_to_timestamp_nanos};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Date32Type, TimeUnit};
+use pivotwell_runtime::numerics::{is_plain_numeric, plain_numeric};
 
 use super::lookalikes::Lookalike;
 
 /// So many digits survive a trip through a double, whatever they are.
 const SAFE_FLOAT_DIGITS: usize = 15;
 const MOST_FLOAT_DIGITS: usize = 17;
+const MOST_NUMERIC_DIGITS: usize = 1000;
 const DATE_FORM: &[u8] = b"9999-99-99";
 const CLOCK_FORM: &[u8] = b"99:99:99";
 
@@ -30,7 +32,14 @@ impl Default for Candidates {
         let timestamps = [None, Some("UTC".into())].into_iter().flat_map(|zone| {
             [TimeUnit::Microsecond, TimeUnit::Nanosecond].map(|unit| Timestamp(unit, zone.clone()))
         });
-        let others = [Boolean, Int64, Float64, Decimal128(DECIMAL128_MAX_PRECISION, 0), Date32];
+        let others = [
+            Boolean,
+            Int64,
+            Float64,
+            Decimal128(DECIMAL128_MAX_PRECISION, 0),
+            plain_numeric(),
+            Date32,
+        ];
         let types = others.into_iter().chain(timestamps).collect();
         let lookalike = Lookalike::default();
         Self {
@@ -115,6 +124,9 @@ pub(super) fn keeps(data_type: &DataType, text: &str) -> bool {
         DataType::Decimal128(_, scale) => number().is_some_and(|it| {
             it.exponent.is_empty() && it.fraction.trim_end_matches('0').len() <= *scale as usize
         }),
+        plain if is_plain_numeric(plain) => {
+            text.len() <= MOST_NUMERIC_DIGITS && number().is_some_and(|it| it.exponent.is_empty())
+        }
         DataType::Date32 => has_form(text, DATE_FORM),
         DataType::Timestamp(unit, zone) => clock(text).is_some_and(|(digits, has_zone)| {
             has_zone == zone.is_some()

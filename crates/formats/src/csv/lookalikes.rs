@@ -1,6 +1,6 @@
 //! Notices a column of numbers or dates that would be inferred as text, and so sort and compare as
-//! text: because of a word such as `n/a` among them, or because they are written as in `1,200.5` or
-//! `01/12/2026`. What those mean is ambiguous, so the statement has to say.
+//! text: because of a word such as `n/a` among them, or because they are written as in `1,200.5`,
+//! `9%`, `9:00` or `01/12/2026`. What those mean is ambiguous, so the statement has to say.
 
 use std::sync::LazyLock;
 
@@ -32,12 +32,27 @@ static LOCAL: LazyLock<Regex> = LazyLock::new(|| {
         format!("{month}[a-z]* {day}, ({year})"),
         format!("({year})[-/]{day}[-/]{day}"),
     ];
+    let amount = r"[-+\u{2212}]?([0-9]+([., '\u{a0}\u{202f}][0-9]+)*|\.[0-9]+)";
+    let currency = r"([A-Z]{0,2}\p{Sc}|USD|EUR|GBP|CHF|JPY|CNY|INR|[NS][OE]K|DKK|kr\.?)";
+    let unit = format!(r"(\s?(%|‰|°[CF]?|{currency})|\s([kmc]?[gm]|lbs?|ms|s|min|h|[kKMGT]i?B))");
     pattern(&[
+        &format!(r"([<>]=?|[≤≥~])\s?{amount}{unit}?"),
+        &format!(r"[-+\u{{2212}}]?{currency}\s*{amount}|{amount}{unit}"),
+        &format!(r"({currency}\s*)?\({currency}?{amount}{unit}?\)"),
+        r"([0-9]|[1-9][0-9]{2,})(:[0-5][0-9]){1,2}(\.[0-9]+)?",
+        r"[01]?[0-9](:[0-5][0-9]){1,2}\s?(?i:[ap]\.?m\.?)",
+        r"-?[\d--0-9]+([.,\u{66b}\u{66c}][\d--0-9]+)*",
         &format!(r"[-+\u{{2212}}]?({grouped}|[0-9]+,[0-9]+|(0|[1-9][0-9]*)\.[0-9]*)"),
         r"\u{2212}[0-9]+",
         &format!("({})( [0-9]{{1,2}}:.*)?", dates.join("|")),
     ])
 });
+/// What sorts rightly as text while all are as long, and is as often a telephone number.
+static OF_ONE_WIDTH: LazyLock<Regex> =
+    LazyLock::new(|| pattern(&[r"-?[1-9][0-9]{0,2}( [0-9]{3})+([.,][0-9]+)?"]));
+/// Times of day that sort rightly as text.
+static CLOCK: LazyLock<Regex> =
+    LazyLock::new(|| pattern(&[r"[0-9]{2}(:[0-5][0-9]){1,2}(\.[0-9]+)?"]));
 /// The only error value of a spreadsheet that has a digit.
 const DIVISION_BY_ZERO: &[u8] = b"#DIV/0!";
 
@@ -55,6 +70,9 @@ pub struct Lookalike {
     first_word: Option<Vec<u8>>,
     has_several_words: bool,
     first_local: Option<Vec<u8>>,
+    first_spaced: Option<Vec<u8>>,
+    /// The least and the most bytes of a value.
+    widths: Option<(usize, usize)>,
     /// Whether a field was none of these, as a code or an address is.
     is_text: bool,
 }
@@ -65,17 +83,29 @@ impl Lookalike {
         if self.is_text {
             return;
         }
-        if !field.iter().any(u8::is_ascii_digit) || field == DIVISION_BY_ZERO {
+        let has_digit =
+            field.iter().any(u8::is_ascii_digit) || (!field.is_ascii() && LOCAL.is_match(field));
+        if !has_digit || field == DIVISION_BY_ZERO {
             self.words += 1;
-            self.see_word(field);
-        } else if has_type || PLAIN.is_match(field) {
-            self.values += 1;
-        } else if LOCAL.is_match(field) {
-            self.values += 1;
-            self.first_local.get_or_insert_with(|| field.to_vec());
-        } else {
-            self.is_text = true;
+            return self.see_word(field);
+        } else if !has_type && !PLAIN.is_match(field) {
+            let first = if LOCAL.is_match(field) {
+                &mut self.first_local
+            } else if OF_ONE_WIDTH.is_match(field) {
+                &mut self.first_spaced
+            } else {
+                self.is_text = !CLOCK.is_match(field);
+                return;
+            };
+            first.get_or_insert_with(|| field.to_vec());
         }
+        self.values += 1;
+        self.see_widths((field.len(), field.len()));
+    }
+
+    fn see_widths(&mut self, (least, most): (usize, usize)) {
+        let known = self.widths.unwrap_or((least, most));
+        self.widths = Some((known.0.min(least), known.1.max(most)));
     }
 
     fn see_word(&mut self, word: &[u8]) {
@@ -90,13 +120,17 @@ impl Lookalike {
         self.has_several_words |= other.has_several_words;
         other.first_word.iter().for_each(|word| self.see_word(word));
         self.first_local = self.first_local.take().or_else(|| other.first_local.clone());
+        self.first_spaced = self.first_spaced.take().or_else(|| other.first_spaced.clone());
+        other.widths.into_iter().for_each(|widths| self.see_widths(widths));
     }
 
     /// A field that keeps the column from being one of numbers or dates, if it looks like one.
     pub(super) fn obstacle(&self) -> Option<String> {
         let are_words_rare = !self.has_several_words || self.words <= self.values;
         let looks_typed = !self.is_text && self.values > 0 && are_words_rare;
-        let obstacle = self.first_local.as_ref().or(self.first_word.as_ref())?;
+        let spaced =
+            self.first_spaced.as_ref().filter(|_| self.widths.is_some_and(|it| it.0 != it.1));
+        let obstacle = self.first_local.as_ref().or(spaced).or(self.first_word.as_ref())?;
         looks_typed.then(|| String::from_utf8_lossy(obstacle).into_owned())
     }
 }

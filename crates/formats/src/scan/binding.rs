@@ -2,8 +2,8 @@
 //!
 //! A column is found by its field id, if both the table and the file have ids, and else by its name.
 //! One that is not found has the constant that the file's listing gives it, or is NULL. A partition
-//! column has that constant even if it is found, unless it is found by its id, and the file
-//! [must agree](super::partition).
+//! column has that constant even if it is found, unless it is found by its id, and a file in
+//! a folder [must agree](super::partition).
 
 use std::sync::Arc;
 
@@ -73,6 +73,8 @@ impl Binding {
                 && (column.metadata().contains_key(PARTITION)
                     || (column.metadata().contains_key(MAPPED_NAMES) && !has_ids(own.fields())));
             let root = find(column, own.fields()).map_err(unfit)?;
+            // Iceberg's specification says that the partition's value counts.
+            let root = root.filter(|_| !is_partition || id(column).is_none());
             // A column that has no type has no values either.
             let root = root.filter(|&at| given.is_none() || !own.field(at).data_type().is_null());
             if let Some(root) = root.filter(|_| file.nominal_rows.is_some() && !is_partition) {

@@ -5,9 +5,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, StringViewArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use pivotwell_protocol::{Error, SqlState};
+use pivotwell_runtime::batch::cast_strictly;
 
 use super::stored_form::expand;
 
@@ -16,6 +17,13 @@ const LENGTH: &str = "pivotwell:length";
 const PADDED: &str = "pivotwell:padded";
 const FORCES_NULL: &str = "pivotwell:forces_null";
 const INFERRED_FROM_FOLDERS: &str = "pivotwell:inferred_from_folders";
+const NAME: &str = "pivotwell:name";
+const ONLY_IN_FOLDERS: &str = "pivotwell:only_in_folders";
+const UNTYPED: &str = "pivotwell:untyped";
+const ALL: [&str; 8] =
+    [REQUIRED, LENGTH, PADDED, INFERRED_FROM_FOLDERS, FORCES_NULL, NAME, ONLY_IN_FOLDERS, UNTYPED];
+
+const NAME_BYTES: usize = 63;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Rules {
@@ -28,6 +36,12 @@ pub struct Rules {
     pub is_inferred_from_folders: bool,
     /// `FORCE_NULL` of `COPY`: in CSV, the NULL text is NULL even if it is quoted.
     pub forces_null: bool,
+    /// Whether it is a `name`, whose values are cut to [`NAME_BYTES`].
+    pub is_name: bool,
+    /// In CSV: records have no field for it.
+    pub is_only_in_folders: bool,
+    /// In CSV: it is text only until a file has a value for it.
+    pub is_untyped: bool,
 }
 
 impl Rules {
@@ -39,6 +53,9 @@ impl Rules {
             is_padded: notes.contains_key(PADDED),
             is_inferred_from_folders: notes.contains_key(INFERRED_FROM_FOLDERS),
             forces_null: notes.contains_key(FORCES_NULL),
+            is_name: notes.contains_key(NAME),
+            is_only_in_folders: notes.contains_key(ONLY_IN_FOLDERS),
+            is_untyped: notes.contains_key(UNTYPED),
         }
     }
 
@@ -49,6 +66,9 @@ impl Rules {
             (PADDED, self.is_padded.then(String::new)),
             (INFERRED_FROM_FOLDERS, self.is_inferred_from_folders.then(String::new)),
             (FORCES_NULL, self.forces_null.then(String::new)),
+            (NAME, self.is_name.then(String::new)),
+            (ONLY_IN_FOLDERS, self.is_only_in_folders.then(String::new)),
+            (UNTYPED, self.is_untyped.then(String::new)),
         ];
         let notes = notes.into_iter().filter_map(|(key, note)| Some((key.to_owned(), note?)));
         column.clone().with_metadata(notes.chain(column.metadata().clone()).collect())
@@ -61,27 +81,27 @@ impl Rules {
         }
         let bare = columns.fields().iter().map(|column| {
             let mut column = Field::clone(column);
-            let is_rule = |key: &str| {
-                [REQUIRED, LENGTH, PADDED, INFERRED_FROM_FOLDERS, FORCES_NULL].contains(&key)
-            };
-            column.metadata_mut().retain(|key, _| !is_rule(key));
+            column.metadata_mut().retain(|key, _| !ALL.contains(&key.as_str()));
             column
         });
         Schema::new(bare.collect::<Vec<_>>()).into()
     }
 
-    /// Without the spaces that a stored column of this type would cut off.
+    /// Without what a stored column of this type would cut off.
     pub fn trim(self, text: &str) -> &str {
-        let Some(most) = self.length else { return text };
         let bare = text.trim_end_matches(' ');
-        let room =
-            if self.is_padded { 0 } else { (most as usize).saturating_sub(bare.chars().count()) };
-        &text[..text.len().min(bare.len() + room)]
+        let bytes = match self.length {
+            _ if self.is_name => NAME_BYTES,
+            _ if self.is_padded => bare.len(),
+            Some(most) => bare.len() + (most as usize).saturating_sub(bare.chars().count()),
+            None => text.len(),
+        };
+        &text[..text.floor_char_boundary(bytes)]
     }
 
     /// Whether a value may be read as another than its file has. The file's bounds then say nothing.
     pub fn changes_values(self) -> bool {
-        self.length.is_some()
+        self.length.is_some() || self.is_padded || self.is_name
     }
 
     /// Checks and trims the `values`, which may be in their stored form.
@@ -98,9 +118,21 @@ impl Rules {
         if self.is_required && values.logical_null_count() > 0 {
             return Err(broken(SqlState::NOT_NULL_VIOLATION, "a NULL, and is declared NOT NULL"));
         }
-        let Some(most) = self.length else { return Ok(values) };
+        if !self.changes_values() {
+            return Ok(values);
+        }
+        if let Some(lists) = values.as_list_opt::<i32>() {
+            let (item, offsets, items, nulls) = lists.clone().into_parts();
+            let texts = cast_strictly(&items, &DataType::Utf8View).map_err(Error::internal)?;
+            let texts = Self { is_required: false, ..self }.apply(texts, name, location)?;
+            let items = cast_strictly(&texts, item.data_type()).map_err(Error::internal)?;
+            return Ok(Arc::new(ListArray::new(item, offsets, items, nulls)));
+        }
+        let most = self.length.unwrap_or(u32::MAX);
         let texts = expand(&values, &DataType::Utf8View).map_err(Error::internal)?;
-        let may_change = |it: &&StringViewArray| self.is_padded || it.lengths().any(|n| n > most);
+        let may_change = |it: &&StringViewArray| {
+            self.is_padded || self.is_name || it.lengths().any(|n| n > most)
+        };
         let Some(texts) = texts.as_string_view_opt().filter(may_change) else { return Ok(values) };
         let trimmed: StringViewArray = texts.iter().map(|it| Some(self.trim(it?))).collect();
         if trimmed.iter().flatten().any(|text| text.chars().count() > most as usize) {

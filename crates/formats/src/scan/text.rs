@@ -40,7 +40,9 @@ impl Text {
                 let Some(piece) = self.pieces.pop_front() else { return Ok(None) };
                 let ranges = self.files.handle(&piece.file)?.shared_ranges();
                 let is_later_part = piece.file.part.as_ref().is_some_and(|it| it.bytes.start > 0);
-                if is_later_part && !self.csv.names.is_empty() {
+                if self.csv.names.is_empty() {
+                    self.decoder.begin(&[], &piece.file).map_err(fail)?;
+                } else if is_later_part {
                     let header = Records::header(&self.csv, &piece.file, ranges.clone()).await;
                     let header = header.map_err(raise)?.unwrap_or_default();
                     self.decoder.begin(&header, &piece.file).map_err(fail)?;

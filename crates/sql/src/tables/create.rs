@@ -58,6 +58,11 @@ impl Tables {
         if command.if_not_exists && self.0.catalog.table(&name).is_some() {
             return Ok(None);
         }
+        let mut types = written.columns.iter().filter_map(|it| SqlType::written(&it.data_type));
+        if types.any(|it| it.base == BaseType::Byte) {
+            return Err(Error::unsupported("the type \"char\" in an external table")
+                .with_hint("Declare the column as TEXT or CHAR(1)."));
+        }
         let lister = self.lister_with(Arc::default());
         let location = match format {
             Format::Iceberg(_) => lister.places.catalog(location)?,
@@ -100,9 +105,13 @@ fn with_rules(table: &TableDefinition, written: &[ColumnDef]) -> SchemaRef {
     let is_partition = |name: &String| matches!(&table.format, Format::Parquet { partitions } if partitions.contains(name));
     let fields = table.schema.fields().iter().map(|field| {
         let column = written.iter().find(|it| folded(&it.name) == *field.name());
+        let is_text = match field.data_type() {
+            DataType::List(item) => item.data_type().is_string(),
+            other => other.is_string(),
+        };
         // A scan holds texts to their lengths, and tells a declared `numeric(38, 20)` from a plain one.
         let declared = column.and_then(|it| SqlType::written(&it.data_type)).filter(|it| {
-            (it.base == BaseType::Varchar || it.length().is_some()) && field.data_type().is_string()
+            matches!(it.base, BaseType::Varchar | BaseType::Char | BaseType::Name) && is_text
                 || *field.data_type() == PROVISIONAL_NUMERIC
         });
         let field = declared.into_iter().fold(Field::clone(field), |field, it| it.mark(field));
@@ -111,6 +120,7 @@ fn with_rules(table: &TableDefinition, written: &[ColumnDef]) -> SchemaRef {
                 is_required: column.options.iter().any(|it| it.option == ColumnOption::NotNull),
                 length: declared.and_then(SqlType::length),
                 is_padded: declared.is_some_and(|it| it.base == BaseType::Char),
+                is_name: declared.is_some_and(|it| it.base == BaseType::Name),
                 ..Rules::default()
             },
             None => Rules {
@@ -205,7 +215,7 @@ fn is_coarser(in_folders: &Field, footers: &[Arc<Footer>]) -> bool {
 
 /// A folder such as `_day=1` is a partition if the statement says so, or if every file is in one of
 /// that column. Otherwise it is hidden, as any other name that starts with `_`.
-fn without_hidden_folders(mut files: Vec<File>, partitioned_by: &[String]) -> Vec<File> {
+pub(super) fn without_hidden_folders(mut files: Vec<File>, partitioned_by: &[String]) -> Vec<File> {
     let is_doubtful = |name: &String| name.starts_with('_') && !partitioned_by.contains(name);
     let counts = files.iter().flat_map(folder_columns).filter(is_doubtful).counts();
     let all = files.len();

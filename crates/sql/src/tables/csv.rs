@@ -5,17 +5,20 @@
 //! A record may span lines, so where one begins cannot be told from the middle of a file. The
 //! coordinator reads each large file once, and cuts it into parts that workers decode in parallel.
 
+mod empty;
+mod folders;
+mod growth;
 mod header;
 
 use std::collections::HashSet;
 use std::future::ready;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
 use datafusion::sql::sqlparser::ast::Ident;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use pivotwell_catalog::{Statistics, TableDefinition};
+use pivotwell_catalog::{Statistics, Table, TableDefinition};
 use pivotwell_formats::csv::{
     Candidates, OtherDelimiters, Records, for_each_field, is_blank, names_in, places_in,
 };
@@ -28,8 +31,8 @@ use pivotwell_runtime::numerics::is_plain_numeric;
 use tokio_util::sync::CancellationToken;
 
 use super::access::Places;
-use super::create::Stated;
-use super::listing::Lister;
+use super::create::{Stated, without_hidden_folders};
+use super::listing::{Columns, Lister};
 use super::schema::column_type;
 use super::search::Search;
 use crate::statistics;
@@ -51,26 +54,33 @@ pub async fn define(
     stated: &Stated<'_>,
     lister: &Lister,
 ) -> Result<Statistics> {
-    let files = find(table, Search::for_new_table(&table.format), lister).await?;
+    let mut files = find(table, &csv, Search::for_new_table(&table.format), lister).await?;
     let sample = Sample::of(&files, &csv, &lister.places).await?;
     csv.is_inferred = table.schema.fields().is_empty();
     csv.quotes_whole_fields = !table.declared;
     // Whether a load goes by position depends on every header.
     let most = if table.declared && csv.header { usize::MAX } else { MOST_SURVEYED_FILES };
     let surveys = Survey::of_some(&files, most, &csv, &lister.places).await?;
+    let in_folders = folders::columns(table, &csv, &mut files, &surveys)?;
+    let in_files = table.schema.fields().iter().filter(|it| in_folders.find(it.name()).is_none());
+    let mut in_files = Arc::new(Schema::new(in_files.cloned().collect_vec()));
     if !stated.delimiter && !table.declared {
-        let declared = table.schema.fields().len();
+        let declared = in_files.fields().len();
         let unexplained = surveys.iter().filter(|it| it.names.len() != declared);
         unexplained.into_iter().try_for_each(Survey::check_delimiter)?;
     }
     if !stated.header && !table.declared {
-        header::check(&table.schema, &surveys, &files, &csv)?;
+        header::check(&in_files, &surveys, &files, &csv)?;
     }
     if csv.is_inferred {
-        table.schema = infer(&surveys)?;
+        in_files = infer(Vec::new(), &surveys)?;
+        table.schema = Arc::new(Schema::new([&in_files.fields()[..], &in_folders].concat()));
+        lister.remembered.footers.note_seen(surveys.iter().map(|it| &*it.file));
     }
+    table.schema = folders::mark(&table.schema, &in_folders);
     if csv.header {
-        csv.names = names_in_files(table, &surveys)?;
+        let names = names_in_files(&in_files, table.declared, &surveys)?;
+        csv.names = folders::among(names, &table.schema);
         let mut named = surveys.iter().filter(|_| !csv.names.is_empty());
         named.try_for_each(|it| places_in(&it.names, &csv.names, &it.file).map(drop))?;
     }
@@ -82,8 +92,17 @@ pub async fn define(
 }
 
 /// Each part of a large file is listed as a file of its own.
-pub async fn list(table: &TableDefinition, csv: &Csv, lister: &Lister) -> Result<Vec<ListedFile>> {
-    let files = find(table, Search::for_scans(table, &[]), lister).await?;
+pub async fn list(
+    pinned: &Arc<Table>,
+    csv: &Csv,
+    columns: Columns,
+    lister: &Lister,
+) -> Result<Vec<ListedFile>> {
+    let table = &pinned.definition;
+    let files = find(table, csv, Search::for_scans(table, &[]), lister).await?;
+    if columns == Columns::All && csv.is_inferred {
+        growth::look_for_columns(pinned, csv, &files, lister).await?;
+    }
     let sample = Sample::of(&files, csv, &lister.places).await?;
     let (large, small): (Vec<_>, Vec<_>) = files.into_iter().partition(|it| it.size.0 > PART_BYTES);
     let mut listed: Vec<_> =
@@ -95,8 +114,22 @@ pub async fn list(table: &TableDefinition, csv: &Csv, lister: &Lister) -> Result
     Ok(listed)
 }
 
-async fn find(table: &TableDefinition, search: Search, lister: &Lister) -> Result<Vec<File>> {
-    let files = lister.find(&table.location, &Arc::new(search)).await?;
+async fn find(
+    table: &TableDefinition,
+    csv: &Csv,
+    search: Search,
+    lister: &Lister,
+) -> Result<Vec<File>> {
+    let search = Arc::new(search);
+    let mut files = lister.find(&table.location, &search).await?;
+    if search.is_first {
+        files = without_hidden_folders(files, &[]);
+    }
+    if files.is_empty() {
+        return Err(search.found_nothing(&table.location));
+    } else if csv.header {
+        empty::check(&files, &table.location, &search, &lister.places).await?;
+    }
     let is_packed = |file: &&File| {
         let extension = file.location.rsplit('.').next().unwrap_or_default();
         COMPRESSED.iter().any(|it| extension.eq_ignore_ascii_case(it))
@@ -288,12 +321,14 @@ async fn apart<T: Send + 'static>(
     outcome.map_err(Error::internal)?.unwrap_or_else(|| Err(Error::cancelled()))
 }
 
-/// The columns of all files, in the order in which they first appear.
-fn infer(surveys: &[Survey]) -> Result<SchemaRef> {
-    let mut columns: Vec<(String, Candidates)> = Vec::new();
+/// The `known` columns, and then the others of all files, in the order in which they first appear. Of the
+/// known ones, only those that have no type yet get one.
+fn infer(known: Vec<FieldRef>, surveys: &[Survey]) -> Result<SchemaRef> {
+    let mut columns =
+        known.iter().map(|it| (it.name().clone(), Candidates::default())).collect_vec();
     for survey in surveys {
-        let known = columns.iter().map(|it| it.0.clone()).collect_vec();
-        let places = places_in(&survey.names, &known, &survey.file)?;
+        let names = columns.iter().map(|it| it.0.clone()).collect_vec();
+        let places = places_in(&survey.names, &names, &survey.file)?;
         for ((name, types), place) in survey.names.iter().zip(&survey.types).zip(places) {
             match place {
                 Some(place) => columns[place].1.narrow(types),
@@ -306,9 +341,17 @@ fn infer(surveys: &[Survey]) -> Result<SchemaRef> {
         return Err(Error::new(SqlState::BAD_COPY_FILE_FORMAT, message)
             .with_hint("List them in the statement."));
     }
-    let fields = columns.iter().map(|(name, types)| Field::new(name, types.best(), true));
+    let settled = |at: usize| known.get(at).filter(|it| !Rules::of(it).is_untyped);
+    let fields = columns.iter().enumerate().map(|(at, (name, types))| {
+        let rules = Rules { is_untyped: types.is_empty(), ..Rules::default() };
+        settled(at)
+            .cloned()
+            .unwrap_or_else(|| rules.on(&Field::new(name, types.best(), true)).into())
+    });
+    let mut inferred =
+        (0..columns.len()).filter(|&at| settled(at).is_none()).map(|at| &columns[at]);
     let schema = Schema::new(fields.collect_vec());
-    match columns.iter().find_map(|(name, types)| Some((name, types.obstacle()?))) {
+    match inferred.find_map(|(name, types)| Some((name, types.obstacle()?))) {
         Some((name, field)) => Err(ambiguous_type(name, &field, &schema)),
         None => Ok(Arc::new(schema)),
     }
@@ -326,6 +369,7 @@ fn ambiguous_type(name: &str, field: &str, inferred: &Schema) -> Error {
                 let digits = if *unit == TimeUnit::Nanosecond { "(9)" } else { "" };
                 format!("TIMESTAMP{}{digits}", if zone.is_some() { "TZ" } else { "" })
             }
+            plain if is_plain_numeric(plain) => "NUMERIC".into(),
             _ => "TEXT".into(),
         };
         format!("{} {data_type}", Ident::with_quote('"', column.name()))
@@ -343,8 +387,8 @@ fn ambiguous_type(name: &str, field: &str, inferred: &Schema) -> Error {
 
 /// What the headers call each of the table's columns. Declared names that are not the headers' own
 /// stand for the first file's, in order. So do all in a load from files that agree, as in PostgreSQL.
-fn names_in_files(table: &TableDefinition, surveys: &[Survey]) -> Result<Vec<String>> {
-    let columns = table.schema.fields().iter().map(|field| field.name()).collect_vec();
+fn names_in_files(columns: &Schema, is_load: bool, surveys: &[Survey]) -> Result<Vec<String>> {
+    let columns = columns.fields().iter().map(|field| field.name()).collect_vec();
     let Some(first) = surveys.first() else { return Ok(columns.into_iter().cloned().collect()) };
     let all = || surveys.iter().flat_map(|survey| &survey.names);
     let own = |column: &&String| {
@@ -352,7 +396,7 @@ fn names_in_files(table: &TableDefinition, surveys: &[Survey]) -> Result<Vec<Str
         all().find(|name| name == column).or_else(loosely).cloned()
     };
     let found = columns.iter().map(own).collect_vec();
-    let is_load = table.declared && surveys.iter().all(|it| it.names == first.names);
+    let is_load = is_load && surveys.iter().all(|it| it.names == first.names);
     let is_renaming = first.names.len() == columns.len()
         && found.iter().zip(&first.names).all(|(own, it)| own.as_ref().is_none_or(|own| own == it));
     match found.iter().position(Option::is_none) {

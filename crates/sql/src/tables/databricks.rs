@@ -4,6 +4,8 @@
 //! It marks each folder with `_started_<id>` first, and with `_committed_<id>` last. The second
 //! lists, in JSON, the files that the write `added` and `removed`. Files of failed writes and of
 //! repeated tasks stay until a `VACUUM`, which later removes the marks too.
+//!
+//! A write commits folder by folder, and counts nowhere until it has done so in all.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -39,12 +41,29 @@ pub fn is_mark(name: &str) -> bool {
     id.is_some_and(|id| !id.is_empty() && id.bytes().all(|byte| byte.is_ascii_digit()))
 }
 
+/// The folder and the write of each mark of this `kind`.
+fn marks_of<'a>(listed: &'a [File], kind: &'a str) -> impl Iterator<Item = (&'a str, &'a str)> {
+    let marks = listed.iter().map(split).filter(|(_, name)| is_mark(name));
+    marks.filter_map(move |(folder, name)| Some((folder, name.strip_prefix(kind)?)))
+}
+
+pub fn has_commits(listed: &[File]) -> bool {
+    marks_of(listed, COMMITTED).next().is_some()
+}
+
+/// The writes that have started in some folder, and have not committed there.
+pub fn unfinished(listed: &[File]) -> HashSet<String> {
+    let committed: HashSet<_> = marks_of(listed, COMMITTED).collect();
+    marks_of(listed, STARTED).filter(|it| !committed.contains(it)).map(|it| it.1.into()).collect()
+}
+
 impl Commits {
     /// The files that count, of those that were `listed` with their marks. If they `are_all` of the
     /// table's, the commits whose marks have gone are forgotten.
     pub async fn apply(
         &self,
         listed: Vec<File>,
+        unfinished: &HashSet<String>,
         are_all: bool,
         places: &Places,
     ) -> Result<Vec<File>> {
@@ -65,14 +84,21 @@ impl Commits {
         let reading = futures::stream::iter(reading.collect::<Vec<_>>());
         let committed: HashMap<_, _> =
             reading.buffer_unordered(COMMITS_AT_ONCE).try_collect().await?;
-        let started = marks.iter().map(split);
-        let started: HashSet<_> = started
-            .filter_map(|(folder, name)| Some((folder, name.strip_prefix(STARTED)?)))
-            .collect();
+        let (partial, committed): (HashMap<_, _>, HashMap<_, _>) =
+            committed.into_iter().partition(|((_, id), _)| unfinished.contains(*id));
+        let started: HashSet<_> =
+            marks_of(&marks, STARTED).chain(partial.keys().copied()).collect();
         let removed = committed.iter().flat_map(|((folder, _), (mark, commit))| {
             commit.removed.iter().map(move |name| ((*folder, name.as_str()), *mark))
         });
         let removed = removed.into_grouping_map().max_by_key(|_, mark| mark.modified_ns);
+        let present: HashSet<_> = files.iter().filter(|_| !partial.is_empty()).map(split).collect();
+        for (&(folder, _), (mark, commit)) in &partial {
+            let mut replaced = commit.removed.iter().map(|name| (folder, name.as_str()));
+            if replaced.any(|it| !present.contains(&it) && !removed.contains_key(&it)) {
+                return Err(half_done(mark));
+            }
+        }
         for file in &files {
             removed.get(&split(file)).map_or(Ok(()), |mark| check_is_older(file, mark))?;
         }
@@ -115,6 +141,13 @@ fn check_is_older(removed: &File, mark: &File) -> Result<()> {
         .with_hint("If its rows are new, give it another name. Otherwise delete it."))
 }
 
+fn half_done(mark: &File) -> Error {
+    let message = format!("the write of {} is not committed in every folder", mark.location);
+    Error::new(SqlState::WRONG_OBJECT_TYPE, message)
+        .with_detail("Files that it replaced are gone, so it cannot be left out either.")
+        .with_hint("Run the write again, and then VACUUM in Databricks.")
+}
+
 fn version(mark: &File) -> Version {
     (mark.location.clone(), mark.tag.clone())
 }
@@ -124,6 +157,6 @@ fn split(file: &File) -> (&str, &str) {
     file.location.rsplit_once('/').unwrap_or(("", &file.location))
 }
 
-fn write_id(name: &str) -> Option<&str> {
+pub fn write_id(name: &str) -> Option<&str> {
     name.split_once("-tid-")?.1.split(['-', '.']).next()
 }

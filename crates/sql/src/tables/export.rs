@@ -41,6 +41,8 @@ use super::access::Place;
 
 const SUCCESS: &str = "_SUCCESS";
 const STAGING: &str = "_staging-";
+/// An [`Owner`] has the second. Folders that earlier versions left have a UUID.
+const ID_DIGITS: [usize; 2] = [32, 56];
 /// An export's claim in a bucket, where a folder is there only while it has an object. On a disk the
 /// claim is the staging folder's name.
 const BEGUN: &str = "begun";
@@ -73,10 +75,11 @@ impl Role {
         match name.strip_prefix("part-") {
             Some(rest) => rest.split_once('.').is_some_and(is_part).then_some(Self::Part),
             None if name == SUCCESS => Some(Self::Success),
-            // People stage their own files under such names too, as in `_staging-march`.
+            // People stage their own files under such names too, as in `_staging-20260301`.
             None => {
-                let is_id =
-                    |id: &&str| !id.is_empty() && id.bytes().all(|it| it.is_ascii_hexdigit());
+                let is_id = |id: &&str| {
+                    ID_DIGITS.contains(&id.len()) && id.bytes().all(|it| it.is_ascii_hexdigit())
+                };
                 name.strip_prefix(STAGING).filter(is_id).map(|_| Self::Staging)
             }
         }

@@ -71,7 +71,7 @@ pub struct Footer {
 #[derive(Default)]
 pub struct Footers {
     known: Mutex<HashMap<String, Arc<Footer>>>,
-    /// Fingerprints of the files whose footers were read for their columns, and not kept.
+    /// Fingerprints of the files whose footers or headers were read for their columns, and not kept.
     seen: Mutex<HashSet<u64>>,
 }
 
@@ -110,8 +110,8 @@ impl Footers {
         files.filter(|it| of(&known, it).is_none() && !seen.contains(&fingerprint(it))).collect()
     }
 
-    pub fn note_seen(&self, footers: &[Arc<Footer>]) {
-        self.seen.lock().extend(footers.iter().map(|it| fingerprint(&it.file)));
+    pub fn note_seen<'a>(&self, files: impl Iterator<Item = &'a File>) {
+        self.seen.lock().extend(files.map(fingerprint));
     }
 
     /// Forgets the files that are not among `all`, once they are many.

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use arrow::datatypes::SchemaRef;
 use pivotwell_catalog::{Catalog, Table, TableDefinition};
 use pivotwell_executor::program::{self, SentTable};
-use pivotwell_protocol::{Error, Format, Result, SqlState};
+use pivotwell_protocol::{Csv, Error, Format, Result, SqlState};
 
 use super::footer::Footer;
 use super::listing::Columns;
@@ -34,19 +34,28 @@ impl Growth {
 
     /// Checks the `footers` of new files, and takes up their columns for later plans.
     pub async fn admit(&self, table: &Arc<Table>, footers: &[Arc<Footer>]) -> Result<()> {
+        let grown = |before: &TableDefinition| {
+            let schema = schema::grown(before, footers)?;
+            let grown = schema.clone().map(|schema| TableDefinition { schema, ..before.clone() });
+            let table = grown.as_ref().unwrap_or(before);
+            footers.iter().try_for_each(|footer| schema::check_fit(before, table, footer))?;
+            Ok(schema)
+        };
+        self.take_up(table, grown).await
+    }
+
+    /// `grown` gives the new columns of the table as it is by then, unless they are the same.
+    pub async fn take_up(
+        &self,
+        table: &Arc<Table>,
+        grown: impl Fn(&TableDefinition) -> Result<Option<SchemaRef>>,
+    ) -> Result<()> {
         let mut table = table.clone();
         loop {
-            let grown =
-                schema::grown(&table.definition, footers)?.map(|it| with_columns(&table, it));
-            let definition = &grown.as_ref().unwrap_or(&table).definition;
-            footers
-                .iter()
-                .try_for_each(|footer| schema::check_fit(&table.definition, definition, footer))?;
-            let Some(grown) = grown else { return Ok(()) };
-            check_depth(&grown.definition)?;
+            let Some(schema) = grown(&table.definition)? else { return Ok(()) };
+            check_depth(&TableDefinition { schema: schema.clone(), ..table.definition.clone() })?;
             let (catalog, known) = (self.catalog.clone(), table.clone());
             let revise = move || {
-                let schema = grown.definition.schema;
                 let revised =
                     catalog.revise_columns(&known, move |now| with_columns(now, schema.clone()));
                 catalog.refresh().and(revised)
@@ -75,6 +84,11 @@ pub fn check_depth(TableDefinition { name, schema, .. }: &TableDefinition) -> Re
 
 pub fn with_columns(table: &Table, schema: SchemaRef) -> Table {
     let mut grown = Table { statistics: statistics::for_columns(table, &schema), ..table.clone() };
+    if let Format::Csv(csv) = &mut grown.definition.format
+        && csv.header
+    {
+        csv.names = schema.fields().iter().map(|column| column.name().clone()).collect();
+    }
     grown.definition.schema = schema;
     grown
 }
@@ -94,7 +108,7 @@ impl Tables {
 }
 
 pub(super) fn can_grow(table: &TableDefinition) -> bool {
-    matches!(table.format, Format::Parquet { .. })
+    matches!(table.format, Format::Parquet { .. } | Format::Csv(Csv { is_inferred: true, .. }))
         && !table.declared
         && !table.is_stored()
         && table.check_readable().is_ok()

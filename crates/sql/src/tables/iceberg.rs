@@ -82,7 +82,7 @@ impl Version {
             }
         };
         columns::check(&schema)?;
-        let form = Arc::new(NormalForm::of(&metadata));
+        let form = Arc::new(NormalForm::of(&metadata, &schema));
         let (extents, reserve) = (Arc::<Extents>::default(), Reserve::default());
         let in_normal_form = |snapshot: &SnapshotRef| {
             if snapshot.encryption_key_id().is_some() {

@@ -82,7 +82,7 @@ impl Lister {
     ) -> Result<Vec<Selection>> {
         let table = &pinned.definition;
         if let Format::Csv(dialect) = &table.format {
-            let files = Arc::new(csv::list(table, dialect, self).await?);
+            let files = Arc::new(csv::list(pinned, dialect, columns, self).await?);
             return Ok(vec![Selection { files, pruned: Pruned::No }; scans.len()]);
         }
         let search = Arc::new(Search::for_scans(table, scans));
@@ -114,7 +114,7 @@ impl Lister {
             let some = footers.unseen(some.iter().copied()).into_iter().cloned().collect();
             let read = footer::read_all(some, &self.places).await?;
             self.growth.admit(pinned, &read).await?;
-            footers.note_seen(&read);
+            footers.note_seen(read.iter().map(|it| &*it.file));
         }
         Ok(())
     }
@@ -145,8 +145,9 @@ impl Lister {
         }
     }
 
-    async fn search(&self, location: &str, search: &Arc<Search>) -> Result<Vec<File>> {
-        let listed = match self.places.locate(location)? {
+    /// With Databricks' marks, and in any order.
+    async fn list(&self, location: &str, search: &Arc<Search>) -> Result<Vec<File>> {
+        Ok(match self.places.locate(location)? {
             Place::Bucket(prefix) => keys::find_files(&prefix, search, &self.places).await?,
             Place::Local(path) => {
                 let (places, search) = (self.places.clone(), search.clone());
@@ -155,9 +156,22 @@ impl Lister {
                 let walking = move || walk::find_files(&path, &places.allowed, &search, &unwanted);
                 tokio::task::spawn_blocking(walking).await.map_err(Error::internal)??
             }
-        };
+        })
+    }
+
+    async fn search(&self, location: &str, search: &Arc<Search>) -> Result<Vec<File>> {
+        let listed = self.list(location, search).await?;
+        let mut unfinished = databricks::unfinished(&listed);
+        // A write that is committed here may not be in a folder that the filters rule out.
+        if search.prunes() && databricks::has_commits(&listed) {
+            match self.list(location, &Arc::new(search.unpruned())).await {
+                Err(error) if error.state == SqlState::WRONG_OBJECT_TYPE => {}
+                all => unfinished.extend(databricks::unfinished(&all?)),
+            }
+        }
         let are_all = !search.prunes() && listed.iter().all(|it| it.location != location);
-        let mut files = self.remembered.commits.apply(listed, are_all, &self.places).await?;
+        let mut files =
+            self.remembered.commits.apply(listed, &unfinished, are_all, &self.places).await?;
         files.sort_unstable_by(|a, b| a.location.cmp(&b.location));
         search::check_partitions(&files, location)?;
         // A file that a link leads to says nothing of the table's own folder.

@@ -98,6 +98,12 @@ impl PinnedTable {
         &self.table.statistics
     }
 
+    /// Those of an Iceberg table.
+    pub(super) fn columns_with_ids(&self) -> pivotwell_protocol::Result<Option<SchemaRef>> {
+        let Files::InSnapshot(snapshot, _) = &self.files else { return Ok(None) };
+        snapshot.columns_with_ids().map(Some)
+    }
+
     /// Whether each of its columns is the one of the same name in its files.
     pub fn binds_by_name(&self) -> bool {
         if let Files::Remote(files) = &self.files {
@@ -107,13 +113,18 @@ impl PinnedTable {
     }
 
     /// Whether an undamaged file can have a value that a scan of this column refuses: one that its declared
-    /// type or its rules do not allow, any field of CSV, an infinite date, or a time outside the day.
+    /// type or its rules do not allow, any field of CSV, an infinite date, a time outside the day, or
+    /// another than its partition's.
     fn checks_values(&self, column: &str) -> bool {
         let definition = &self.table.definition;
         let is_checked = |it: &Field| Rules::of(it).is_required || holds_times(it.data_type());
         !definition.is_stored()
             && (definition.declared
-                || matches!(definition.format, Format::Csv(_))
+                || match &definition.format {
+                    Format::Csv(_) => true,
+                    Format::Parquet { partitions } => partitions.iter().any(|it| it == column),
+                    Format::Iceberg(_) => false,
+                }
                 || definition.schema.field_with_name(column).is_ok_and(is_checked))
     }
 

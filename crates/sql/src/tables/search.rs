@@ -30,8 +30,8 @@ pub struct Search {
     format: (&'static str, &'static [&'static str]),
     /// Whether it is made once, to define a table, and may so take longer.
     pub is_first: bool,
-    /// The table's columns, and the names of its partitions. `None` while a table that may have
-    /// partitions is being defined: every folder that names a column then counts.
+    /// The table's columns, and the names of its partitions. `None` while a table
+    /// is being defined: every folder that names a column then counts.
     table: Option<(SchemaRef, Vec<String>)>,
     /// A file is wanted if any scan wants it. With no scans, all are.
     pub scans: Vec<Conditions>,
@@ -39,26 +39,31 @@ pub struct Search {
 
 impl Search {
     pub fn for_new_table(format: &Format) -> Self {
-        let table = matches!(format, Format::Csv(_)).then(|| (Schema::empty().into(), Vec::new()));
         let format = match format {
             Format::Csv(_) => ("CSV", &["csv", "tsv", "txt", "tbl", "gz", "zst", "bz2"][..]),
             _ => ("Parquet", &["parquet", "parq", "pq"][..]),
         };
-        Self { format, is_first: true, table, scans: Vec::new() }
+        Self { format, is_first: true, table: None, scans: Vec::new() }
     }
 
     /// `scans` has the filters of each.
     pub fn for_scans(table: &TableDefinition, scans: &[&[Expr]]) -> Self {
         let names = match &table.format {
-            Format::Parquet { partitions } => &partitions[..],
-            _ => &[],
+            Format::Parquet { partitions } => partitions.clone(),
+            _ => {
+                let columns = table.schema.fields().iter();
+                columns
+                    .filter(|it| Rules::of(it).is_only_in_folders)
+                    .map(|it| it.name().clone())
+                    .collect()
+            }
         };
         let columns = table.schema.fields().iter().filter(|it| names.contains(it.name()));
         let partitions = Schema::new(columns.cloned().collect::<Vec<_>>());
         let scans = scans.iter().map(|filters| Conditions::of(filters, &partitions)).collect();
         Self {
             is_first: false,
-            table: Some((table.schema.clone(), names.to_vec())),
+            table: Some((table.schema.clone(), names)),
             scans,
             ..Self::for_new_table(&table.format)
         }

@@ -31,6 +31,8 @@ pub const AVRO_MAGIC: &[u8] = b"Obj\x01";
 pub const AVRO_SYNC_BYTES: usize = 16;
 /// From here on ids are free for what is made up here.
 const FIRST_SPARE_ID: i32 = 2_000_000_000;
+/// Files that were added to a table as they were need this property.
+const NAME_MAPPING: &str = "schema.name-mapping.default";
 
 /// What becomes of the bounds of a manifest's files.
 #[derive(Clone, Copy, PartialEq)]
@@ -39,38 +41,50 @@ pub enum Bounds {
     Dropped,
 }
 
-/// The columns that the crate is shown, by id.
 #[derive(Clone, Default)]
-pub struct NormalForm(BTreeMap<i32, PrimitiveType>);
+pub struct NormalForm {
+    /// Those that the crate is shown, by id.
+    columns: BTreeMap<i32, PrimitiveType>,
+    /// Whether it may have files of any writer, whose bounds only their footers show to be sound.
+    has_added_files: bool,
+}
 
 impl NormalForm {
-    pub fn of(table: &TableMetadata) -> Self {
+    /// A table that is replaced uses its ids again, so the types are those of the schema that is `read`.
+    pub fn of(table: &TableMetadata, read: &Schema) -> Self {
         let sources = table.partition_specs_iter().flat_map(|spec| spec.fields());
         let sources = sources.map(|field| field.source_id).collect_vec();
         let mut columns = BTreeMap::new();
-        for schema in table.schemas_iter() {
+        for schema in table
+            .schemas_iter()
+            .sorted_by_key(|it| (it.schema_id() == read.schema_id(), it.schema_id()))
+        {
+            columns.retain(|id, _| schema.field_by_id(*id).is_none());
             let fields = schema.as_struct().fields().iter();
             for field in fields.chain(sources.iter().filter_map(|id| schema.field_by_id(*id))) {
                 let own = field.field_type.as_primitive_type().map(widest);
                 columns.extend(own.map(|own| (field.id, own)));
             }
         }
-        Self(columns)
+        Self { columns, has_added_files: table.properties().contains_key(NAME_MAPPING) }
     }
 
     /// The name and the type by which a predicate refers to a column, if one may.
     pub fn column(&self, id: i32) -> Option<(String, &PrimitiveType)> {
         let is_fixed = |own: &&_| matches!(own, PrimitiveType::Uuid | PrimitiveType::Fixed(_));
-        Some((column_name(id), self.0.get(&id).filter(|own| !is_fixed(own))?))
+        Some((column_name(id), self.columns.get(&id).filter(|own| !is_fixed(own))?))
     }
 
     /// The table with this `snapshot` alone.
     pub fn table(&self, table: &TableMetadata, snapshot: &Snapshot) -> Outcome<TableMetadata> {
-        let (mut columns, mut specs) = (self.0.clone(), Vec::new());
+        let (mut columns, mut specs) = (self.columns.clone(), Vec::new());
         for spec in table.partition_specs_iter() {
             let fields = spec.fields().iter().map(|field| {
                 // Old schemas can be removed, and nothing then says what type a dropped source had.
-                let is_known = self.0.contains_key(&field.source_id);
+                // A source that has been replaced may have a type that the old transform does not take.
+                let source = self.columns.get(&field.source_id);
+                let is_known = source
+                    .is_some_and(|it| field.transform.result_type(&it.clone().into()).is_ok());
                 columns.entry(field.source_id).or_insert(PrimitiveType::Long);
                 let transform = if is_known { field.transform } else { Transform::Void };
                 partition_field(field.field_id, field.source_id, transform)
@@ -118,11 +132,11 @@ impl NormalForm {
         let mut avro = entry(&header, "avro.schema")?;
         let types = restate_values(&mut avro).filter(|types| types.len() == old_fields.len());
         let types = types.ok_or("its partition values are not as it says")?;
-        if bounds == Bounds::Dropped {
+        if bounds == Bounds::Dropped || self.has_added_files || self.has_retyped(&written) {
             drop_bounds(&mut avro);
         }
         // The crate wants only the types of values from these, so each becomes a column's identity.
-        let (mut columns, mut fields) = (self.0.clone(), Vec::new());
+        let (mut columns, mut fields) = (self.columns.clone(), Vec::new());
         for (id, (field, physical)) in (FIRST_SPARE_ID..).zip(old_fields.iter().zip(types)) {
             let size = physical["size"].as_u64();
             let distinct = size.and_then(|size| decimal_of(size, fields.len() as u32));
@@ -136,6 +150,17 @@ impl NormalForm {
             header.insert(key.into(), Avro::Bytes(serde_json::to_vec(&value)?));
         }
         joined(header, records).map(Some)
+    }
+
+    /// Whether bounds that were `written` in this schema would be decoded as those of another type.
+    fn has_retyped(&self, written: &Schema) -> bool {
+        use PrimitiveType::Decimal;
+        self.columns.iter().any(|(id, now)| {
+            match (written.field_by_id(*id).and_then(|it| it.field_type.as_primitive_type()), now) {
+                (Some(Decimal { scale: then, .. }), Decimal { scale, .. }) => then != scale,
+                (then, now) => then.is_some_and(|then| widest(then) != *now),
+            }
+        })
     }
 
     /// How the values of a partition `field` are to be read, from a manifest `written` in this schema.
@@ -152,7 +177,8 @@ impl NormalForm {
         };
         let source: i32 = serde_json::from_value(field["source-id"].clone())?;
         let then = written.field_by_id(source).and_then(|it| it.field_type.as_primitive_type());
-        let source = then.map(widest).or_else(|| self.0.get(&source).cloned()).unwrap_or(Long);
+        let source =
+            then.map(widest).or_else(|| self.columns.get(&source).cloned()).unwrap_or(Long);
         Ok(match transform.result_type(&source.into())?.as_primitive_type() {
             Some(Date) => Int,
             Some(Time | Timestamp | Timestamptz | TimestampNs | TimestamptzNs) | None => Long,
@@ -285,7 +311,7 @@ fn type_of<'a>(record: &'a mut Value, name: &str) -> Option<&'a mut Value> {
 
 /// Gives them names in the Avro schema of a manifest by which the crate does not know them.
 fn drop_bounds(avro: &mut Value) {
-    for name in ["lower_bounds", "upper_bounds"] {
+    for name in ["lower_bounds", "upper_bounds", "null_value_counts"] {
         if let Some(field) = type_of(avro, "data_file").and_then(|file| field_of(file, name)) {
             field["name"] = format!("false_{name}").into();
         }

@@ -235,7 +235,7 @@ impl TableServer {
             if let Some(listings) = &self.listings
                 && let Some(all) = selected.pop()
             {
-                listings.check(table.table(), &selected, &all)?;
+                listings.check(table, &selected, &all)?;
             }
             Result::<_>::Ok(selected)
         });

@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::ast::{
     TableFactor, TableWithJoins, Visitor,
 };
 use pivotwell_dialect::folded;
+use pivotwell_formats::scan::Rules;
 use pivotwell_visit::{Visit, visit_expressions, visit_relations};
 
 /// What some statements take of their tables. It errs towards more.
@@ -40,7 +41,7 @@ impl Wanted {
         let mut contested = self.contested.get(table).into_iter().flatten();
         let mut named = columns.fields().iter().filter(|it| self.names.contains(it.name()));
         self.is_all
-            || named.any(|column| can_grow(column.data_type()))
+            || named.any(|column| can_grow(column.data_type()) || Rules::of(column).is_untyped)
             || contested.any(|name| columns.fields().find(name).is_none())
     }
 
@@ -48,7 +49,10 @@ impl Wanted {
     pub fn names_untyped(&self, columns: &Schema) -> bool {
         let named = columns.fields().iter().filter(|it| self.names.contains(it.name()));
         let named = Schema::new(named.cloned().collect::<Vec<_>>());
-        named.flattened_fields().iter().any(|it| it.data_type().is_null())
+        named
+            .flattened_fields()
+            .iter()
+            .any(|it| it.data_type().is_null() || Rules::of(it).is_untyped)
     }
 
     /// The bare names in `clauses` may be columns of the tables in `from`.

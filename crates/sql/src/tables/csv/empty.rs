@@ -1,0 +1,59 @@
+//! Refuses a CSV file of no bytes where files have headers, since it has then lost at least that.
+//!
+//! Spark and Hadoop do write such parts, and mark their finished work with `_SUCCESS`.
+
+use std::collections::HashMap;
+
+use pivotwell_protocol::{Error, File, Result, SqlState};
+
+use crate::tables::access::{Place, Places};
+use crate::tables::export::Role;
+use crate::tables::search::Search;
+use crate::tables::{databricks, keys, walk};
+
+pub(super) async fn check(
+    files: &[File],
+    location: &str,
+    search: &Search,
+    places: &Places,
+) -> Result<()> {
+    let mut marks = HashMap::new();
+    for file in files.iter().filter(|file| file.size.0 == 0) {
+        let (mut folder, name) = file.location.rsplit_once('/').unwrap_or_default();
+        // Other empty files are marks, such as `DONE`.
+        if !search.has_extension(name) || databricks::write_id(name).is_some() {
+            continue;
+        }
+        let finished_ns = loop {
+            if !marks.contains_key(folder) {
+                marks.insert(folder, success_in(folder, places).await?.map(|it| it.modified_ns));
+            }
+            let (parent, own) = folder.rsplit_once('/').unwrap_or_default();
+            if marks[folder].is_some() || (folder.len() <= location.len() && !own.contains('=')) {
+                break marks[folder];
+            }
+            folder = parent;
+        };
+        // The parts of `COPY … TO` are older than their mark, and have a header even if they have no rows.
+        let is_ours = Role::of(name) == Some(Role::Part);
+        if finished_ns.is_none_or(|finished| is_ours && file.modified_ns > finished) {
+            let message = format!("{} is empty, and lacks even its header", file.location);
+            return Err(Error::new(SqlState::BAD_COPY_FILE_FORMAT, message).with_hint(
+                "Write the file again, or remove it. If its writer leaves empty parts, put a file \
+                 named _SUCCESS beside them.",
+            ));
+        }
+    }
+    Ok(())
+}
+
+async fn success_in(folder: &str, places: &Places) -> Result<Option<File>> {
+    Ok(match places.locate(&format!("{folder}/_SUCCESS")) {
+        Ok(Place::Bucket(object)) => keys::single(&object).await?,
+        Ok(Place::Local(path)) => {
+            let found = tokio::fs::symlink_metadata(&path).await.ok();
+            found.and_then(|it| walk::pin(&path, &it, &Default::default()).ok())
+        }
+        Err(_) => None,
+    })
+}

@@ -1,0 +1,14 @@
+# lak4: numbers in a CSV column that had been empty were text
+
+**Found by.** An independent test of files, buckets and Iceberg.
+
+**How it showed.** `max(toll)` of 9 and 100 was 9.
+
+**Cause.** A column without a value was inferred as text for good.
+
+**Fix.** It is marked as untyped, and gets its type from the first new file that has values, as a Parquet column does. Numbers or dates that lie beyond
+what was surveyed are 22P02. Giving it no type at all was rejected, since a rare remark late in a long file would then fail the query.
+
+**Cost.** A query that names such a column has new files surveyed first.
+
+**Test.** `test_lak4_…` in `tests/lake/test_csv.py`.
