@@ -91,9 +91,11 @@ def create(name: str, location, kind: str = "PARQUET", clauses: str = "") -> str
     return f"CREATE EXTERNAL TABLE {name} STORED AS {kind} LOCATION '{location}' {clauses}"
 
 
-def written_by(writer: str, rows: pa.Table, bounds: tuple[bytes, bytes] | None = None) -> bytes:
+def written_by(
+    writer: str, rows: pa.Table | bytes, bounds: tuple[bytes, bytes] | None = None
+) -> bytes:
     """A file under that writer's name, with these bounds for its first column."""
-    file = parquet.written(rows)
+    file = rows if isinstance(rows, bytes) else parquet.written(rows)
     at = parquet.footer(file)
     footer = thrift.decode(file[at.start : at.stop])
     footer[6] = thrift.BINARY, writer.encode()

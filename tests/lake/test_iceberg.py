@@ -10,7 +10,7 @@ import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from pyiceberg.manifest import DataFileContent, Record
+from pyiceberg.manifest import DataFileContent, Record, write_manifest_list
 from pyiceberg.table import Table, update
 from pyiceberg.transforms import BucketTransform, DayTransform, MonthTransform
 from pyiceberg.types import LongType, StringType
@@ -340,3 +340,19 @@ def test_lak9_a_table_that_was_replaced_with_another_type(lake, client, name, be
         assert client.run(f"SELECT v FROM {name}_{turn} WHERE v > 'a'").rows == [("north",)]
     attach(lake, client, name, options=f", 'snapshot' '{first}'")
     assert client.run(f"SELECT v FROM {name} WHERE v = '{before}'").rows == [(before,)]
+
+
+def test_lak16_inverted_bounds_in_a_manifest_list_skip_no_row(lake, client, name):
+    rows = pa.table({"k": [1, 5, 9]})
+    table = lake.catalog.tables.create_table(f"freight.{name}", rows.schema)
+    table.update_spec().add_identity("k").commit()
+    table.append(rows)
+    snapshot = table.current_snapshot()
+    [listed] = snapshot.manifests(table.io)
+    [bounds] = listed.partitions
+    bounds[2], bounds[3] = bounds.upper_bound, bounds.lower_bound
+    output = table.io.new_output(snapshot.manifest_list)
+    with write_manifest_list(2, output, snapshot.snapshot_id, None, 1, "null") as listing:
+        listing.add_manifests([listed])
+    attach(lake, client, name)
+    assert client.run(f"SELECT k FROM {name} WHERE k = 5").rows == [(5,)]

@@ -241,3 +241,67 @@ def test_led7_so_are_the_items_of_an_array(client, name, tmp_path):
     (tmp_path / "a.parquet").write_bytes(file(v=[["ab  ", None]]))
     client.execute(create(f"{name} (v BPCHAR[])", tmp_path))
     assert client.run(f"SELECT count(*) FROM {name} WHERE v[1] = 'ab'").rows == [(1,)]
+
+
+def write_as_hive(path, zone: str, stored: list[str], legacy: str = "false") -> None:
+    at = pa.array(stored).cast(pa.timestamp("us"))
+    rows = pa.table(
+        {
+            "n": range(len(at)),
+            "day": pa.array([it[:10] for it in stored]).cast(pa.date32()),
+            "at": at,
+            "many": pa.ListArray.from_arrays(range(len(at) + 1), at),
+        }
+    )
+    notes = {"time.zone": zone, "date.proleptic": "false", "zone.conversion.legacy": legacy}
+    notes = {f"writer.{key}": value for key, value in notes.items()}
+    options = {"use_deprecated_int96_timestamps": True, "store_schema": False}
+    with pq.ParquetWriter(path, rows.schema, **options) as writer:
+        writer.write_table(rows)
+        writer.add_key_value_metadata(notes)
+    path.write_bytes(written_by("parquet-mr version 1.13.1", path.read_bytes()))
+
+
+@pytest.mark.parametrize(
+    ("zone", "stored"),
+    [
+        ("UTC", ["12:00:00"] * 4),
+        ("Europe/Berlin", ["11:06:32", "11:06:32", "11:00:00", "10:00:00"]),
+        ("GMT+08:00", ["04:00:00"] * 4),
+    ],
+)
+def test_lak15_hives_dates_and_times_are_as_hive_reads_them(client, name, tmp_path, zone, stored):
+    """These are what Hive 4.0.1 stores for noon of each day."""
+    days = ["0000-12-30", "1500-06-11", "2026-01-01", "2500-07-01"]
+    stored = [f"{day} {time}" for day, time in zip(days, stored, strict=True)]
+    write_as_hive(tmp_path / "000000_0", zone, stored)
+    noons = [dt.datetime(*it, 1, 12) for it in [(1, 1), (1500, 6), (2026, 1), (2500, 7)]]
+    client.execute(f"SET TimeZone = 'America/Denver'; {create(name, tmp_path)}")
+    columns = "n INT, day DATE, at TIMESTAMP, many TIMESTAMP[]"
+    for table in (name, load(client, name, columns, tmp_path)):
+        found = client.run(f"SELECT day, at, many[1] FROM {table} ORDER BY n").rows
+        assert found == [(it.date(), it, it) for it in noons]
+        for condition in ("day = '1500-06-01'", "at = '2500-07-01 12:00'"):
+            assert client.run(f"SELECT count(*) FROM {table} WHERE {condition}").rows == [(1,)]
+
+
+@pytest.mark.parametrize(("zone", "year"), [("Europe/Berlin", 1800), ("Mars/Olympus", 2026)])
+def test_lak15_a_time_that_cannot_be_told_is_refused(client, name, tmp_path, zone, year):
+    write_as_hive(tmp_path / "000000_0", zone, [f"{year}-01-01 11:00"], legacy="true")
+    client.execute(create(name, tmp_path))
+    assert_fails(client, f"SELECT at FROM {name}", "0A000", "000000_0")
+
+
+def test_lak2_a_period_of_pandas_is_no_number(client, name, tmp_path):
+    months = pd.period_range("2026-01", periods=1, freq="M")
+    pd.DataFrame({"month": months, "kg": [5]}).to_parquet(tmp_path / "a.parquet")
+    client.execute(f"{create(name, tmp_path)}; CREATE TABLE {name}_s (month TEXT, kg INT)")
+    for sql in (
+        f"SELECT month FROM {name}",
+        f"SELECT kg FROM {name} WHERE month = 202601",
+        f"COPY {name}_s FROM '{tmp_path}/'",
+    ):
+        assert_fails(client, sql, "0A000", "a.parquet", "to_timestamp()")
+    assert client.run(f"SELECT kg FROM {name}").rows == [(5,)]
+    client.execute(create(f"{name}_n (month BIGINT)", tmp_path))
+    assert client.run(f"SELECT month FROM {name}_n").rows == [(672,)]

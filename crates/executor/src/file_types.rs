@@ -4,9 +4,7 @@ use arrow::compute::can_cast_types;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Fields};
 use itertools::Itertools;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
-
-/// In the metadata of a column whose type was not taken from the files, which are cast to it.
-pub const DECLARED: &str = "pivotwell:declared";
+pub use pivotwell_formats::scan::DECLARED;
 
 /// Whether a worker may read a `column` of a query's program from values of the `stored` type.
 pub fn fits(column: &Field, stored: &DataType) -> bool {

@@ -1,12 +1,15 @@
 //! What pandas keeps only in its note in a Parquet footer.
 
 use arrow::array::Int64Array;
+use arrow::datatypes::Field;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, RowSelector};
 use pivotwell_protocol::{Error, SqlState};
+use pivotwell_runtime::zones::PANDAS_PERIOD;
 use serde::Deserialize;
 use serde_json::Value;
 
 use crate::footer::note;
+use crate::scan::DECLARED;
 
 #[derive(Deserialize)]
 struct Note {
@@ -79,4 +82,18 @@ impl RangeIndex {
             )
             .with_hint("Write the frame again with index=True, or after reset_index().")
     }
+}
+
+/// pandas writes a period as a count of such periods since 1970, so January 2026 is 672. SQL has no such
+/// type. Only a `column` that is declared as an integer is taken to want the count.
+pub fn check_is_no_period(column: &Field, written: &Field, location: &str) -> Result<(), Error> {
+    let wants_count = column.metadata().contains_key(DECLARED) && column.data_type().is_integer();
+    if wants_count || written.extension_type_name() != Some(PANDAS_PERIOD) {
+        return Ok(());
+    }
+    let what = format!("a period of pandas, in column \"{}\" of {location},", column.name());
+    Err(Error::unsupported(what).with_hint(
+        "Write the frame again after to_timestamp(), or declare the column BIGINT to count periods \
+         since 1970.",
+    ))
 }

@@ -69,7 +69,7 @@ use pivotwell_protocol::{Csv, FileRows, TableSample};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::ahead::Ahead;
-pub use self::binding::{Cast, MAPPED_NAMES, PARTITION, Stored};
+pub use self::binding::{Cast, DECLARED, MAPPED_NAMES, PARTITION, Stored};
 pub use self::files::Files;
 use self::files::OpenFile;
 pub use self::julian::Calendar;

@@ -71,10 +71,15 @@ pub fn of_array(array: &ArrayRef) -> Result<Span> {
     Ok(between(&least.evaluate()?, &most.evaluate()?).unwrap_or(Span::ALL))
 }
 
+pub const PANDAS_PERIOD: &str = "pandas.period";
+
 /// One for each row group. `schema` is the file's own.
 pub fn of_footer(footer: &ParquetMetaData, schema: &Schema) -> Vec<Zone> {
     let (groups, leaves) = (footer.row_groups(), footer.file_metadata().schema_descr());
-    let columns = schema.fields().iter().filter_map(|field| {
+    // A scan refuses such a column, and must get to do so.
+    let fields =
+        schema.fields().iter().filter(|it| it.extension_type_name() != Some(PANDAS_PERIOD));
+    let columns = fields.filter_map(|field| {
         let key = key(field.name(), field.data_type())?;
         let column = StatisticsConverter::try_new(field.name(), schema, leaves).ok()?;
         Some((key, column.row_group_mins(groups).ok()?, column.row_group_maxes(groups).ok()?))

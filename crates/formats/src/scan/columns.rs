@@ -167,7 +167,7 @@ fn in_gregorian(column: ArrayRef, file: &OpenFile, field: usize) -> Result<Array
         [] => Ok(column),
         leaves => julian::to_gregorian(&column, leaves).ok_or_else(|| {
             let what = format!(
-                "a time before 1900 in Spark's legacy calendar in {}",
+                "a time before 1900 in the legacy calendar, or one of an unknown zone, in {}",
                 file.handle.file().location
             );
             fail(Error::unsupported(what))

@@ -1,7 +1,7 @@
-//! Reads the dates of files that Spark wrote in its legacy calendar, which is Julian before 1582.
+//! Reads the dates of files that Spark or Hive wrote in the legacy calendar, which is Julian before 1582.
 //!
-//! Spark did so until version 3, and still does when told to. Read as they are, such files would
-//! show the popular `0001-01-01` as a day of 1 BC.
+//! Spark did so until version 3, and Hive does by default. Read as they are, such files would show the
+//! popular `0001-01-01` as a day of 1 BC. Hive also moves its local times to UTC, and notes from where.
 
 use std::slice;
 
@@ -12,15 +12,16 @@ use arrow::datatypes::{DataType, Date32Type, Int64Type, TimeUnit};
 use parquet::basic::{ConvertedType, LogicalType, Type};
 use parquet::file::metadata::FileMetaData;
 use parquet::schema::types::ColumnDescriptor;
+use pivotwell_calendar::Zone;
 
-use crate::footer::is_written_by;
+use crate::footer::{is_written_by, note};
 
 /// 1582-10-15 and 1900-01-01, in days since 1970.
 const FIRST_GREGORIAN_DAY: i64 = -141_427;
 const FIRST_DAY_OF_STANDARD_ZONES: i64 = -25_567;
 
 /// How the values of one leaf of a file's schema were written.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq)]
 pub enum Calendar {
     Gregorian,
     Julian,
@@ -30,6 +31,8 @@ pub enum Calendar {
     WithNat,
     /// The same in `INT96`, where that is so many nanoseconds.
     WithNatInNanoseconds,
+    /// Local times that were moved to UTC from this zone, if it is a known one, and written in that calendar.
+    MovedFrom(Option<Zone>, &'static Self),
 }
 
 impl Calendar {
@@ -48,6 +51,11 @@ impl Calendar {
         }
         // Early Sparks noted their schema, and no version.
         let version = note("version").or(note("sql.parquet.row.metadata").map(|_| "1"));
+        if version.is_none()
+            && let Some(calendar) = Self::of_hive(leaf, file)
+        {
+            return calendar;
+        }
         let is_legacy =
             |until: &str, key| version.is_some_and(|it| it < until) || note(key).is_some();
         let is_local = matches!(leaf.logical_type_ref(), Some(LogicalType::Timestamp(it)) if !it.is_adjusted_to_u_t_c);
@@ -66,8 +74,26 @@ impl Calendar {
         }
     }
 
+    fn of_hive(leaf: &ColumnDescriptor, file: &FileMetaData) -> Option<Self> {
+        let denies = |key| note(file, key) == Some("false");
+        if leaf.converted_type() == ConvertedType::DATE {
+            return denies("writer.date.proleptic").then_some(Self::Julian);
+        }
+        let zone =
+            note(file, "writer.time.zone").filter(|_| leaf.physical_type() == Type::INT96)?;
+        let zone = java_zone(zone);
+        let is_utc = zone.as_ref().is_some_and(Zone::is_utc);
+        // Trino notes its zone in the same way, and has no legacy calendar.
+        let calendar = match is_written_by(file, "parquet-mr version") {
+            false => &Self::Gregorian,
+            true if is_utc || denies("writer.zone.conversion.legacy") => &Self::Julian,
+            true => &Self::JulianInSomeZone,
+        };
+        Some(if is_utc { calendar.clone() } else { Self::MovedFrom(zone, calendar) })
+    }
+
     /// Whether values from `least` on mean what they say. It is in days or in finer units.
-    pub fn spares(self, least: i64, leaf: &ColumnDescriptor) -> bool {
+    pub fn spares(&self, least: i64, leaf: &ColumnDescriptor) -> bool {
         let day = match leaf.converted_type() {
             ConvertedType::TIMESTAMP_MILLIS => least.div_euclid(in_a_day(TimeUnit::Millisecond)),
             ConvertedType::TIMESTAMP_MICROS => least.div_euclid(in_a_day(TimeUnit::Microsecond)),
@@ -77,7 +103,7 @@ impl Calendar {
     }
 
     /// The days to add, if that is known.
-    fn shift(self, day: i64) -> Option<i64> {
+    fn shift(&self, day: i64) -> Option<i64> {
         // Years begin in March here, and are counted from 4801 BC.
         let year = (4 * (day + 2_472_670) + 3).div_euclid(1461);
         match self {
@@ -87,6 +113,27 @@ impl Calendar {
             }
             _ => Some(0),
         }
+    }
+
+    /// What is meant by a timestamp of so many ticks, of which a day has `day`.
+    fn meant(&self, ticks: i64, day: i64) -> Option<i64> {
+        let Self::MovedFrom(zone, calendar) = self else {
+            return Some(ticks.saturating_add(self.shift(ticks.div_euclid(day))? * day));
+        };
+        let (ticks, in_micros) = (calendar.meant(ticks, day)?, in_a_day(TimeUnit::Microsecond));
+        let scaled = |count: i64, from: i64, to: i64| {
+            (i128::from(count) * i128::from(to)).div_euclid(from.into()) as i64
+        };
+        let offset = zone.as_ref()?.offset_at(scaled(ticks, day, in_micros));
+        ticks.checked_add(scaled(offset, in_micros, day))
+    }
+}
+
+/// To Java `GMT+08:00` lies east of Greenwich, and to POSIX west.
+fn java_zone(name: &str) -> Option<Zone> {
+    match ["GMT", "UTC", "UT"].iter().find_map(|it| name.strip_prefix(it)).unwrap_or(name) {
+        "" | "0" | "Z" => Some(Zone::UTC),
+        rest => Zone::from_arrow(rest),
     }
 }
 
@@ -109,9 +156,9 @@ fn rebase(data: ArrayData, leaves: &mut slice::Iter<Calendar>) -> Option<ArrayDa
         let parts = parts.collect::<Option<_>>()?;
         return data.into_builder().child_data(parts).build().ok();
     }
-    let (calendar, values) = (*leaves.next()?, make_array(data));
+    let (calendar, values) = (leaves.next()?, make_array(data));
     Some(match values.data_type() {
-        _ if calendar == Calendar::Gregorian => values.to_data(),
+        _ if *calendar == Calendar::Gregorian => values.to_data(),
         DataType::Timestamp(unit, _)
             if matches!(calendar, Calendar::WithNat | Calendar::WithNatInNanoseconds) =>
         {
@@ -124,8 +171,7 @@ fn rebase(data: ArrayData, leaves: &mut slice::Iter<Calendar>) -> Option<ArrayDa
         }
         DataType::Timestamp(unit, _) => {
             let (day, ticks) = (in_a_day(*unit), cast(&values, &DataType::Int64).ok()?);
-            let shifted =
-                |at: i64| calendar.shift(at.div_euclid(day)).map(|days| at + days * day).ok_or(());
+            let shifted = |at: i64| calendar.meant(at, day).ok_or(());
             let ticks =
                 ticks.as_primitive::<Int64Type>().try_unary::<_, Int64Type, ()>(shifted).ok()?;
             ticks.into_data().into_builder().data_type(values.data_type().clone()).build().ok()?

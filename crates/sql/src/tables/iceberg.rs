@@ -66,8 +66,8 @@ struct Version {
     snapshot: Option<(SnapshotRef, Table)>,
     deletes: deletes::Cache,
     extents: Arc<Extents>,
-    /// Set once the manifest list has been read, and found fit.
-    is_checked: OnceCell<()>,
+    /// Set once the manifest list has been read, and found fit. Says whether its bounds may rule out files.
+    may_prune: OnceCell<bool>,
 }
 
 impl Version {
@@ -102,8 +102,8 @@ impl Version {
             Ok((snapshot.clone(), restated.build().map_err(unreadable)?))
         };
         let snapshot = snapshot.map(in_normal_form).transpose()?;
-        let (deletes, is_checked) = (deletes::Cache::new(reserve), OnceCell::new());
-        Ok(Self { metadata, schema, form, snapshot, deletes, extents, is_checked })
+        let (deletes, may_prune) = (deletes::Cache::new(reserve), OnceCell::new());
+        Ok(Self { metadata, schema, form, snapshot, deletes, extents, may_prune })
     }
 }
 
@@ -208,9 +208,11 @@ impl Snapshot {
             let list = table.manifest_list_reader(snapshot).load().await.map_err(unreadable)?;
             self.0.extents.learn(&list, snapshot).map_err(|cause| nonsense(&*cause))?;
             extents::check_list(&list, snapshot, &self.0.metadata, table).await?;
-            deletes::check_global(&self.0.metadata, &list, table).await
+            deletes::check_global(&self.0.metadata, &list, table).await?;
+            Result::<_>::Ok(!storage::has_absurd_partitions(&list, table.metadata()))
         };
-        self.0.is_checked.get_or_try_init(check).await?;
+        let may_prune = *self.0.may_prune.get_or_try_init(check).await?;
+        let predicate = predicate.filter(|_| may_prune);
         let scan = table.scan().snapshot_id(snapshot.snapshot_id()).select_empty();
         let scan = predicate.into_iter().fold(scan, |scan, predicate| scan.with_filter(predicate));
         let scan = scan.with_concurrency_limit(MANIFESTS_AT_ONCE).build().map_err(unreadable)?;

@@ -10,7 +10,9 @@ use iceberg::io::{
     FileMetadata, FileRead, FileWrite, InputFile, OutputFile, Storage, StorageConfig,
     StorageFactory,
 };
-use iceberg::spec::{DataFile, Manifest};
+use iceberg::spec::{
+    DataFile, Datum, FieldSummary, Manifest, ManifestList, NestedFieldRef, TableMetadata,
+};
 use iceberg::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +71,24 @@ fn restate(form: &NormalForm, file: Bytes) -> Outcome<(Bytes, Option<Manifest>)>
 fn has_absurd_bounds(file: &DataFile) -> bool {
     let mut least = file.lower_bounds().iter();
     least.any(|(id, least)| file.upper_bounds().get(id).is_some_and(|most| least > most))
+}
+
+/// Whether the least of some manifest's partition values is said to be above the most.
+pub fn has_absurd_partitions(list: &ManifestList, table: &TableMetadata) -> bool {
+    let is_inverted = |(bounds, field): (&FieldSummary, &NestedFieldRef)| {
+        let [least, most] = [&bounds.lower_bound, &bounds.upper_bound].map(|bytes| {
+            Datum::try_from_bytes(bytes.as_ref()?, field.field_type.as_primitive_type()?.clone())
+                .ok()
+        });
+        least.zip(most).is_some_and(|(least, most)| least > most)
+    };
+    list.entries().iter().any(|manifest| {
+        let spec = table.partition_spec_by_id(manifest.partition_spec_id);
+        let types = spec.and_then(|it| it.partition_type(table.current_schema()).ok());
+        types.is_some_and(|it| {
+            manifest.partitions.iter().flatten().zip(it.fields()).any(is_inverted)
+        })
+    })
 }
 
 fn refused<T>() -> Result<T> {
