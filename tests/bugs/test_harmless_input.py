@@ -21,7 +21,6 @@ def test_n33_the_extension_tsv_tells_the_format(cluster, tmp_path):
     assert run(cluster, "SELECT * FROM t ORDER BY n") == [(1, "a,b"), (2, "c")]
 
 
-@known_issue("COPY does not name the line of a bad date", fails_with="no line is named")
 def test_n33_copy_names_the_line_of_a_bad_date(cluster, tmp_path):
     (tmp_path / "a.csv").write_text("2026-03-14\n15/03/2026\n")
     run(cluster, "CREATE TABLE t (day DATE)")
@@ -30,7 +29,6 @@ def test_n33_copy_names_the_line_of_a_bad_date(cluster, tmp_path):
     assert "line 2" in error, "no line is named"
 
 
-@known_issue("a CSV file with two unnamed columns is refused", fails_with="22P04")
 def test_n43_a_csv_file_may_have_two_unnamed_columns(cluster, tmp_path):
     (tmp_path / "a.csv").write_text("id,kg,,\n1,5,,\n")
     run(cluster, f"CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{tmp_path}/a.csv'")

@@ -400,3 +400,50 @@ def test_lak11_a_folders_column_does_not_rename_a_field(client, name, folder):
     assert client.run(f"SELECT * FROM {name}").rows == [(1, 7)]
     client.execute(f"CREATE TABLE {name}_s (id INT, day INT)")
     assert_fails(client, f"COPY {name}_s FROM '{folder.location}/' (FORMAT csv, HEADER)", "22P04")
+
+
+@pytest.mark.parametrize("zone", ["UTC", "Europe/Berlin"])
+def test_n33_a_load_names_the_line_of_any_bad_value(client, name, tmp_path, zone):
+    client.execute(f"SET TimeZone = '{zone}'")
+    for kind, good, bad, sqlstate in [
+        ("date", "2026-03-14", "2026-02-30", "22008"),
+        ("timestamp(0)", "2026-03-14 09:00+02", "soon", "22007"),
+        ("timestamptz", "2026-03-14 09:00", "2026-03-14 25:00", "22008"),
+        ("time", "09:00", "9h", "22007"),
+        ("interval", "1 day", "a while", "22007"),
+        ("uuid", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11", "a0ee", "22P02"),
+        ("jsonb", "[1]", "[1", "22P02"),
+        ("int[]", "{1}", "{x}", "22P02"),
+        ("date[]", "{2026-03-14}", "{2026-13-14}", "22008"),
+        ("varchar(3)", "abc  ", "abcd", "22001"),
+        ("char(3)", "a", "abcd", "22001"),
+        ("int NOT NULL", "1", "", "23502"),
+    ]:
+        (tmp_path / "a.csv").write_text(f'"two\nlines",{good}\nx,{bad}\nx,{good}\n')
+        client.execute(f"CREATE OR REPLACE TABLE {name} (note TEXT, v {kind})")
+        assert_fails(client, f"COPY {name} FROM '{tmp_path}/a.csv'", sqlstate, "line 3 of", '"v"')
+
+
+def test_n33_an_extension_tells_an_external_tables_format(client, name, tmp_path):
+    for number, path in enumerate(["a.csv", "b.TSV", "c.parquet", "d/"]):
+        header = "(HEADER)" if number < 2 else ""
+        client.execute(f"COPY (SELECT 1 AS id, 'a,b' AS s) TO '{tmp_path}/{path}' {header}")
+        client.execute(f"CREATE OR REPLACE EXTERNAL TABLE {name} LOCATION '{tmp_path}/{path}';")
+        assert client.run(f"SELECT id, s FROM {name}").rows == [(1, "a,b")]
+    sql = f"CREATE EXTERNAL TABLE {name}_x (stored INT) LOCATION '{tmp_path}/e.xlsx' -- none"
+    assert_fails(client, sql, "0A000", "STORED AS PARQUET")
+
+
+def test_n43_unnamed_columns_are_matched_in_their_order(client, name, write, tmp_path):
+    write(a="id,kg,,\n1,5,7,8\n", b=",,kg,id\n70,80,50,10\n")
+    client.execute(create(name, tmp_path, "CSV"))
+    write(c="id,kg,,,\n2,6,,,9\n")
+    found = client.run(f"SELECT * FROM {name} ORDER BY id").rows
+    assert found == [(1, 5, 7, 8, None), (2, 6, None, None, 9), (10, 50, 70, 80, None)]
+    assert client.run(f"SELECT sum(unnamed_2) FROM {name}").rows == [(88,)]
+
+
+@pytest.mark.parametrize("title", ["Report\n", "Report,,,\n,,,\n", "Report,by Ada,,\n", "\n"])
+def test_n43_a_title_is_not_taken_for_the_header(client, name, write, tmp_path, title):
+    write(a=f"{title}depot,region,kind,note\nOSL,north,hub,new\n")
+    assert_fails(client, create(name, tmp_path, "CSV"), "22P04", "a.csv", "title")

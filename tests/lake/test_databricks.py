@@ -103,3 +103,10 @@ def test_f45_a_write_counts_once_it_is_committed_in_every_folder(client, name, f
     write(3, under="day=2/")
     write.commit(3, [], removed=["vacuumed.parquet"], under="day=1/")
     assert_fails(client, f"SELECT * FROM {name}", "42809", "_committed_3")
+
+
+def test_n43_somebody_elses_mark_is_passed_over(client, name, folder):
+    folder("a.parquet")
+    folder("_committed_20260101", b"done")
+    client.execute(create(name, folder.location))
+    assert client.run(f"SELECT count(*) FROM {name}").rows == [(1,)]

@@ -67,7 +67,7 @@ pub use local_time::{
 };
 pub use names::{column_names, folded, of_item as item_name, quote_identifier};
 pub use optimize::{optimize, optimize_for_client, parameter_types};
-pub use parse::{parse, tokenize, tokens_until_error};
+pub use parse::{UNSTATED_FORMAT, parse, tokenize, tokens_until_error};
 pub use plan::plan;
 pub use sampling::split_sample;
 pub use session::{CATALOG, SCHEMA, rounded_time, session_state};

@@ -1,6 +1,7 @@
 //! Text to statements, grouped as PostgreSQL groups them.
 
 mod constants;
+mod file_format;
 mod joins;
 mod precedence;
 mod steps;
@@ -16,6 +17,7 @@ use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
 use pivotwell_protocol::{Error, Result};
 use pivotwell_visit::VisitMut;
 
+pub use self::file_format::UNSTATED_FORMAT;
 pub use self::precedence::ESCAPE;
 use self::steps::Counted;
 use self::tokens::{COLLATED, MATERIALIZED, UNLISTED, respell};
@@ -46,6 +48,7 @@ fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
     crate::sampling::respell_seeds(&mut tokens);
     let keywords = Keywords::of(&tokens);
     limits::check_types(&tokens)?;
+    file_format::mark_unstated(&mut tokens);
     let dialect = Counted::new(tokens.len());
     let parser = DFParserBuilder::new(tokens).with_dialect(&dialect);
     let parsed = parser

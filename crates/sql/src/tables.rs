@@ -64,7 +64,7 @@ use itertools::Itertools;
 use listing::{Lister, Remembered};
 pub use listing::{Pruned, Selection};
 use namespace::{Namespace, Schemas};
-pub use options::Options;
+pub use options::{Options, extension};
 pub use pinned::PinnedTable;
 use search::Search;
 pub use stored::{FileCounts, StoredFiles, file_schema, grown};

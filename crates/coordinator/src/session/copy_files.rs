@@ -6,7 +6,7 @@ use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use pivotwell_dialect::folded;
 use pivotwell_protocol::{Csv, Error, Format, Result, SqlState};
-use pivotwell_sql::tables::Options;
+use pivotwell_sql::tables::{Options, extension};
 use serde::{Deserialize, Serialize};
 
 use super::Statement;
@@ -102,17 +102,10 @@ fn files(parser: &mut Parser) -> Result<(String, Format, Vec<String>)> {
     let stored_as =
         parser.parse_keywords(&[K::STORED, K::AS]).then(|| value(parser)).transpose()?;
     let mut force_null = Vec::new();
-    let mut given = options(parser, &mut force_null)?;
-    let is_told = stored_as.is_some() || given.iter().any(|it| it.0.eq_ignore_ascii_case("format"));
-    if !is_told && extension(&location).is_some_and(|it| it.eq_ignore_ascii_case("tsv")) {
-        let has_delimiter = given.iter().any(|it| it.0.to_lowercase().ends_with("delimiter"));
-        given.push(("format".into(), "csv".into()));
-        given.extend((!has_delimiter).then(|| ("delimiter".into(), "\t".into())));
-    }
-    let mut options = Options::new(given);
+    let mut options = Options::new(options(parser, &mut force_null)?);
     let has_header = stored_as.is_some();
     let format = stored_as.or_else(|| options.take("format"));
-    let format = format.as_deref().or(extension(&location)).unwrap_or("parquet").to_lowercase();
+    let format = format.unwrap_or_else(|| options.format_by_extension(&location)).to_lowercase();
     let format = match &*format {
         "csv" => Format::Csv(options.csv(has_header)?),
         "parquet" | "parq" | "pq" => Format::default(),
@@ -161,10 +154,4 @@ fn value(parser: &mut Parser) -> Result<String> {
         Token::Word(word) => Ok(word.value),
         other => super::utility::text_of(other),
     }
-}
-
-fn extension(location: &str) -> Option<&str> {
-    let name = location.rsplit('/').next().filter(|name| !name.ends_with('.'))?;
-    let is_bucket = location.strip_suffix(name).is_some_and(|before| before.ends_with("://"));
-    name.rsplit_once('.').filter(|_| !is_bucket).map(|(_, extension)| extension)
 }

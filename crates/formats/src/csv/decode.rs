@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, StringViewArray, StringViewBuilder};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use memchr::{memchr, memchr2};
-use pivotwell_protocol::{Csv, Error, File, Result, SqlState};
+use pivotwell_protocol::{Csv, Error, File, Result, SqlState, causes};
 
 use super::infer::{Candidates, keeps};
 use super::{OtherDelimiters, Record, bad_line, closing_quote, is_escape};
@@ -20,6 +20,8 @@ pub struct Decoder {
     csv: Csv,
     cast: Cast,
     output: SchemaRef,
+    /// Those of the output, in the types that their values must fit.
+    columns: SchemaRef,
     rules: Vec<Rules>,
     positions: Vec<usize>,
     /// For each field of a record of the current file, its place in the output if it has one.
@@ -35,8 +37,9 @@ pub struct Decoder {
 impl Decoder {
     /// Records have all of `columns` that no folder gives, and batches those at `positions`.
     pub fn new(csv: Csv, columns: &Schema, positions: &[usize], cast: Cast) -> Result<Self> {
-        let output = Arc::new(columns.project(positions).map_err(Error::internal)?);
-        let rules = output.fields().iter().map(|column| Rules::of(column)).collect();
+        let read = Arc::new(columns.project(positions).map_err(Error::internal)?);
+        let output = Rules::left_out(&read);
+        let rules = read.fields().iter().map(|column| Rules::of(column)).collect();
         let bare = |it: &FieldRef| Field::new(it.name(), it.data_type().clone(), it.is_nullable());
         let output = Arc::new(Schema::new(output.fields().iter().map(bare).collect::<Vec<_>>()));
         let all = 0..columns.fields().len();
@@ -44,7 +47,19 @@ impl Decoder {
         let places = in_records.map(|field| positions.iter().position(|&at| at == field)).collect();
         let texts = positions.iter().map(|_| StringViewBuilder::new()).collect();
         let (positions, (absent, lines, unquoted)) = (positions.to_vec(), Default::default());
-        Ok(Self { csv, cast, output, rules, positions, places, absent, texts, lines, unquoted })
+        Ok(Self {
+            csv,
+            cast,
+            output,
+            columns: read,
+            rules,
+            positions,
+            places,
+            absent,
+            texts,
+            lines,
+            unquoted,
+        })
     }
 
     /// The records that follow are of a file with this header. A part that begins with it need not say.
@@ -123,8 +138,8 @@ impl Decoder {
 
     /// The rows since the last call.
     pub fn finish(&mut self, file: &File) -> Result<RecordBatch> {
-        let lines = std::mem::take(&mut self.lines);
-        let columns = self.texts.iter_mut().zip(self.output.fields()).zip(&self.rules);
+        let (lines, is_load) = (std::mem::take(&mut self.lines), !self.csv.quotes_whole_fields);
+        let columns = self.texts.iter_mut().zip(self.columns.fields()).zip(&self.rules);
         let columns = columns.map(|((texts, column), rules)| {
             let texts = texts.finish();
             if rules.is_untyped {
@@ -136,16 +151,8 @@ impl Decoder {
                     "The type was inferred from other rows. Declare the columns in CREATE EXTERNAL TABLE.",
                 ));
             }
-            convert(&texts, column, self.cast).map_err(|cause| {
-                let fails = |row: &usize| convert(&texts.slice(*row, 1), column, self.cast).is_err();
-                let row = (0..lines.len()).find(fails);
-                row.map_or(cause, |row| unfit(texts.value(row), column, file, lines[row]))
-            })
+            convert(texts, column, *rules, self.cast, is_load, file, &lines)
         });
-        let columns: Vec<_> = columns.collect::<Result<_>>()?;
-        let columns = columns.into_iter().zip(&self.rules).zip(self.output.fields());
-        let columns =
-            columns.map(|((it, rules), column)| rules.apply(it, column.name(), &file.location));
         let columns = columns.collect::<Result<_>>()?;
         batch_of(self.output.clone(), columns, lines.len()).map_err(Error::internal)
     }
@@ -193,7 +200,14 @@ pub fn names_in(record: &Record, csv: &Csv, file: &File) -> Result<Vec<String>> 
         let what = format!("it has {fields} fields, and a table at most {MOST_FIELDS} columns");
         return Err(bad_line(SqlState::PROGRAM_LIMIT_EXCEEDED, file, 1, &what));
     }
-    Ok(names)
+    Ok(with_unnamed_numbered(names))
+}
+
+/// Spreadsheets leave such fields. The second is called `unnamed_2`, and so on.
+fn with_unnamed_numbered(mut names: Vec<String>) -> Vec<String> {
+    let unnamed = names.iter_mut().filter(|name| name.is_empty()).zip(1..).skip(1);
+    unnamed.for_each(|(name, number)| *name = format!("unnamed_{number}"));
+    names
 }
 
 /// As in PostgreSQL, no text has a NUL. A carriage return outside quotes may have been meant to end
@@ -222,6 +236,7 @@ fn check_bytes(record: &Record, csv: &Csv, file: &File) -> Result<()> {
 /// A file may lack some columns, or have others. One that does both has more likely renamed a
 /// column or lost its header, and is refused.
 pub fn places_in(header: &[String], names: &[String], file: &File) -> Result<Vec<Option<usize>>> {
+    let names = &with_unnamed_numbered(names.to_vec())[..];
     if header == names {
         return Ok((0..names.len()).map(Some).collect());
     }
@@ -290,8 +305,36 @@ fn unescape(mut quoted: &[u8], csv: &Csv, into: &mut Vec<u8>) {
     into.extend_from_slice(quoted);
 }
 
-fn convert(texts: &StringViewArray, column: &Field, cast: Cast) -> Result<ArrayRef> {
-    cast(&(Arc::new(texts.clone()) as ArrayRef), column.data_type()).map_err(Error::internal)
+/// Casts the `texts` and applies the `rules`. If that fails, it goes row by row to name the line.
+fn convert(
+    texts: StringViewArray,
+    column: &Field,
+    rules: Rules,
+    cast: Cast,
+    is_load: bool,
+    file: &File,
+    lines: &[u64],
+) -> Result<ArrayRef> {
+    let read = |texts: StringViewArray| {
+        let texts: ArrayRef = Arc::new(texts);
+        cast(&texts, column.data_type()).map(|values| if rules.stays_text { texts } else { values })
+    };
+    let error_in = |(row, &line): (usize, &u64)| match read(texts.slice(row, 1)) {
+        Ok(value) => {
+            rules.apply(value, column.name(), &format!("line {line} of {}", file.location)).err()
+        }
+        Err(cause) => {
+            let error = unfit(texts.value(row), column, file, line);
+            let own = causes(&cause).find_map(|it| it.downcast_ref::<Error>());
+            let state = own
+                .filter(|_| rules.stays_text || is_load && column.data_type().is_temporal())
+                .map_or(error.state, |it| it.state);
+            Some(Error { state, ..error })
+        }
+    };
+    let all = read(texts.clone()).map_err(Error::internal);
+    all.and_then(|values| rules.apply(values, column.name(), &file.location))
+        .map_err(|cause| lines.iter().enumerate().find_map(error_in).unwrap_or(cause))
 }
 
 fn unfit(text: &str, column: &Field, file: &File, line: u64) -> Error {

@@ -20,8 +20,18 @@ const INFERRED_FROM_FOLDERS: &str = "pivotwell:inferred_from_folders";
 const NAME: &str = "pivotwell:name";
 const ONLY_IN_FOLDERS: &str = "pivotwell:only_in_folders";
 const UNTYPED: &str = "pivotwell:untyped";
-const ALL: [&str; 8] =
-    [REQUIRED, LENGTH, PADDED, INFERRED_FROM_FOLDERS, FORCES_NULL, NAME, ONLY_IN_FOLDERS, UNTYPED];
+const STAYS_TEXT: &str = "pivotwell:stays_text";
+const ALL: [&str; 9] = [
+    REQUIRED,
+    LENGTH,
+    PADDED,
+    INFERRED_FROM_FOLDERS,
+    FORCES_NULL,
+    NAME,
+    ONLY_IN_FOLDERS,
+    UNTYPED,
+    STAYS_TEXT,
+];
 
 const NAME_BYTES: usize = 63;
 
@@ -42,6 +52,8 @@ pub struct Rules {
     pub is_only_in_folders: bool,
     /// In CSV: it is text only until a file has a value for it.
     pub is_untyped: bool,
+    /// In CSV: its values are cast only to find a bad line. The scan yields them as they are written.
+    pub stays_text: bool,
 }
 
 impl Rules {
@@ -56,6 +68,7 @@ impl Rules {
             is_name: notes.contains_key(NAME),
             is_only_in_folders: notes.contains_key(ONLY_IN_FOLDERS),
             is_untyped: notes.contains_key(UNTYPED),
+            stays_text: notes.contains_key(STAYS_TEXT),
         }
     }
 
@@ -69,6 +82,7 @@ impl Rules {
             (NAME, self.is_name.then(String::new)),
             (ONLY_IN_FOLDERS, self.is_only_in_folders.then(String::new)),
             (UNTYPED, self.is_untyped.then(String::new)),
+            (STAYS_TEXT, self.stays_text.then(String::new)),
         ];
         let notes = notes.into_iter().filter_map(|(key, note)| Some((key.to_owned(), note?)));
         column.clone().with_metadata(notes.chain(column.metadata().clone()).collect())
@@ -81,6 +95,9 @@ impl Rules {
         }
         let bare = columns.fields().iter().map(|column| {
             let mut column = Field::clone(column);
+            if Self::of(&column).stays_text {
+                column.set_data_type(DataType::Utf8View);
+            }
             column.metadata_mut().retain(|key, _| !ALL.contains(&key.as_str()));
             column
         });

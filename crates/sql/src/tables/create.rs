@@ -9,7 +9,7 @@ use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{ColumnDef, ColumnOption};
 use itertools::Itertools;
 use pivotwell_catalog::{Statistics, TableDefinition};
-use pivotwell_dialect::{BaseType, PROVISIONAL_NUMERIC, SqlType, folded, plan};
+use pivotwell_dialect::{BaseType, PROVISIONAL_NUMERIC, SqlType, UNSTATED_FORMAT, folded, plan};
 use pivotwell_formats::scan::Rules;
 use pivotwell_protocol::{Bytes, Error, File, Format, Result, Rows, SqlState};
 
@@ -54,7 +54,8 @@ impl Tables {
             return Err(Error::internal("a statement defines no table"));
         };
         let name = table_name(&command.name)?;
-        let (location, format) = (supported_location(command)?, format_of(command)?);
+        let location = supported_location(command)?;
+        let format = format_of(command, location)?;
         if command.if_not_exists && self.0.catalog.table(&name).is_some() {
             return Ok(None);
         }
@@ -288,9 +289,13 @@ fn first_statistics(schema: &Schema, files: &[File], footers: &[Arc<Footer>]) ->
     statistics::from_footers(schema, rows, value_bytes)
 }
 
-fn format_of(command: &CreateExternalTable) -> Result<Format> {
+fn format_of(command: &CreateExternalTable, location: &str) -> Result<Format> {
     let mut options = Options::new(command.options.clone());
-    let format = match &*command.file_type.to_uppercase() {
+    let file_type = match &*command.file_type {
+        UNSTATED_FORMAT => options.format_by_extension(location).to_uppercase(),
+        stated => stated.to_uppercase(),
+    };
+    let format = match &*file_type {
         "PARQUET" => Format::default(),
         "CSV" => Format::Csv(options.csv(true)?),
         "ICEBERG" => Format::Iceberg(options.iceberg()?),
@@ -300,7 +305,7 @@ fn format_of(command: &CreateExternalTable) -> Result<Format> {
         }
     };
     if !command.table_partition_cols.is_empty() && format != Format::default() {
-        return Err(Error::unsupported(format!("PARTITIONED BY for {}", command.file_type)));
+        return Err(Error::unsupported(format!("PARTITIONED BY for {file_type}")));
     }
     options.finish().map(|()| format)
 }

@@ -9,6 +9,7 @@ mod empty;
 mod folders;
 mod growth;
 mod header;
+mod title;
 
 use std::collections::HashSet;
 use std::future::ready;
@@ -70,6 +71,7 @@ pub async fn define(
         unexplained.into_iter().try_for_each(Survey::check_delimiter)?;
     }
     if !stated.header && !table.declared {
+        surveys.iter().try_for_each(|it| it.title.check(&it.file))?;
         header::check(&in_files, &surveys, &files, &csv)?;
     }
     if csv.is_inferred {
@@ -182,7 +184,7 @@ fn readable(schema: &Schema) -> Result<SchemaRef> {
 }
 
 /// Whether a text can be cast to it.
-fn has_text(data_type: &DataType) -> bool {
+pub(super) fn has_text(data_type: &DataType) -> bool {
     let is_plain = |it: &DataType| !it.is_nested() || is_json(it) || is_plain_numeric(it);
     is_plain(data_type) || matches!(data_type, DataType::List(item) if is_plain(item.data_type()))
 }
@@ -223,6 +225,7 @@ struct Survey {
     other_delimiters: Option<OtherDelimiters>,
     /// Whether a field of the first line is also among the values beneath it.
     repeats_a_name: bool,
+    title: title::Signs,
 }
 
 impl Survey {
@@ -257,6 +260,7 @@ impl Survey {
                 types: Vec::new(),
                 other_delimiters: None,
                 repeats_a_name: false,
+                title: title::Signs::default(),
             },
             Vec::new(),
         );
@@ -266,6 +270,7 @@ impl Survey {
                     survey.begin(names_in(&record, &csv, &survey.file)?, csv.header);
                     survey.other_delimiters = Some(OtherDelimiters::of(record.text, &csv));
                 }
+                survey.title.see(record.text, &csv);
                 if record.position >= bytes {
                     return Ok(survey);
                 } else if record.position > 0 || !csv.header {

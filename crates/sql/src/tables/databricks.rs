@@ -22,6 +22,8 @@ const STARTED: &str = "_started_";
 const COMMITTED: &str = "_committed_";
 const LARGEST_COMMIT: Bytes = Bytes::mib(64);
 const COMMITS_AT_ONCE: usize = 32;
+/// Databricks' ids are random, and nearly all have 17 digits or more.
+const DIGITS_OF_A_TIME: usize = 14;
 
 #[derive(Deserialize)]
 struct Commit {
@@ -76,16 +78,26 @@ impl Commits {
         if marks.is_empty() {
             return Ok(files);
         }
+        // People mark their own work too, as in `_committed_20260101`.
+        let is_foreign = &|id: &str| {
+            id.len() <= DIGITS_OF_A_TIME && files.iter().all(|it| write_id(split(it).1).is_none())
+        };
         let reading = marks.iter().filter_map(|mark| {
             let (folder, name) = split(mark);
             let write = (folder, name.strip_prefix(COMMITTED)?);
-            Some(async move { Ok::<_, Error>((write, (mark, self.read(mark, places).await?))) })
+            Some(async move {
+                match self.read(mark, places).await {
+                    Err(it) if it.state == SqlState::WRONG_OBJECT_TYPE && is_foreign(write.1) => {
+                        Ok(None)
+                    }
+                    commit => Ok::<_, Error>(Some((write, (mark, commit?)))),
+                }
+            })
         });
         let reading = futures::stream::iter(reading.collect::<Vec<_>>());
-        let committed: HashMap<_, _> =
-            reading.buffer_unordered(COMMITS_AT_ONCE).try_collect().await?;
+        let committed: Vec<_> = reading.buffer_unordered(COMMITS_AT_ONCE).try_collect().await?;
         let (partial, committed): (HashMap<_, _>, HashMap<_, _>) =
-            committed.into_iter().partition(|((_, id), _)| unfinished.contains(*id));
+            committed.into_iter().flatten().partition(|((_, id), _)| unfinished.contains(*id));
         let started: HashSet<_> =
             marks_of(&marks, STARTED).chain(partial.keys().copied()).collect();
         let removed = committed.iter().flat_map(|((folder, _), (mark, commit))| {

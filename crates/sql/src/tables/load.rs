@@ -12,6 +12,7 @@ use pivotwell_dialect::{Json, UUID, to_error};
 use pivotwell_formats::scan::Rules;
 use pivotwell_protocol::{Error, Format, Result, SqlState};
 
+use super::csv::has_text;
 use super::ddl::parse_name;
 use super::remote::RemoteTables;
 use super::schema::IN_A_ZONE;
@@ -42,7 +43,10 @@ impl RemoteTables {
             }
         };
         let schema = as_written(&schema, matches!(format, Format::Csv(_)), is_in_utc);
-        let schema = forcing_null(&schema, force_null)?;
+        let schema = match format {
+            Format::Csv(_) => with_rules(&schema, &insertion, force_null)?,
+            _ => schema,
+        };
         let (name, location) = (format!("the files for {name}"), location.into());
         let files =
             self.pin_files(TableDefinition { name, location, schema, declared: true, format })?;
@@ -64,14 +68,23 @@ impl Tables {
     }
 }
 
-/// Marks the columns that `FORCE_NULL` names.
-fn forcing_null(schema: &Schema, names: &[String]) -> Result<Arc<Schema>> {
+/// Marks the columns that `FORCE_NULL` `names`. The reader is also told of the table's limits, since
+/// only it knows the line that breaks one.
+fn with_rules(schema: &Schema, into: &Insertion, names: &[String]) -> Result<Arc<Schema>> {
     if let Some(name) = names.iter().find(|name| schema.fields().find(name).is_none()) {
         let message = format!("FORCE_NULL column \"{name}\" not referenced by COPY");
         return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
     }
     let fields = schema.fields().iter().map(|field| {
-        Rules { forces_null: names.contains(field.name()), ..Rules::default() }.on(field)
+        let at = into.table.definition.schema.index_of(field.name()).ok();
+        let length = at.and_then(|at| *into.layout.constraints.lengths.get(at)?);
+        let rules = Rules {
+            forces_null: names.contains(field.name()),
+            is_required: at.is_some_and(|at| into.layout.rules[at].required),
+            length: length.filter(|_| field.data_type().is_string()),
+            ..Rules::default()
+        };
+        rules.on(field)
     });
     Ok(Arc::new(Schema::new(fields.collect::<Vec<_>>())))
 }
@@ -84,9 +97,10 @@ fn as_written(schema: &Schema, is_csv: bool, is_in_utc: bool) -> Arc<Schema> {
         other => other.is_temporal(),
     };
     let fields = schema.fields().iter().map(|field| match field.data_type() {
-        own if Json::of(own).is_some()
-            || is_csv && (own.is_nested() || *own == UUID || needs_cast(own)) =>
-        {
+        own if is_csv && has_text(own) && (own.is_nested() || *own == UUID || needs_cast(own)) => {
+            Arc::new(Rules { stays_text: true, ..Rules::default() }.on(field))
+        }
+        own if Json::of(own).is_some() || is_csv && own.is_nested() => {
             Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8View))
         }
         _ if !is_csv && !is_in_utc => {

@@ -23,6 +23,18 @@ impl Options {
         self.take("header").or_else(|| self.take("has_header"))
     }
 
+    /// The format of a `location` for which none is stated. A folder is Parquet, and `.tsv` CSV with tabs.
+    pub fn format_by_extension(&mut self, location: &str) -> String {
+        match extension(location).map(str::to_lowercase).as_deref() {
+            Some("tsv") => {
+                self.0.entry("delimiter".into()).or_insert("\t".into());
+                "csv".into()
+            }
+            None | Some("parq" | "pq") => "parquet".into(),
+            Some(other) => other.into(),
+        }
+    }
+
     /// Whether there is a `header` unless an option says.
     pub fn csv(&mut self, header: bool) -> Result<Csv> {
         let given = self.take_header();
@@ -68,6 +80,12 @@ impl Options {
              node takes those from its environment.",
         ))
     }
+}
+
+pub fn extension(location: &str) -> Option<&str> {
+    let name = location.rsplit('/').next().filter(|name| !name.ends_with('.'))?;
+    let is_bucket = location.strip_suffix(name).is_some_and(|before| before.ends_with("://"));
+    name.rsplit_once('.').filter(|_| !is_bucket).map(|(_, extension)| extension)
 }
 
 pub fn switch(name: &str, value: &str) -> Result<bool> {

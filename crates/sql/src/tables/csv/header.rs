@@ -81,7 +81,7 @@ fn sign(survey: &Survey, at: usize, declared: &Schema, csv: &Csv) -> Option<Sign
 }
 
 /// Whether it has more digits than letters, as numbers, times and most keys do. `q12` may well be a name.
-fn is_figure(field: &str) -> bool {
+pub(super) fn is_figure(field: &str) -> bool {
     let digits = field.chars().filter(char::is_ascii_digit).count();
     let letters = field.chars().filter(|it| it.is_alphabetic()).count();
     (digits > letters && !field.starts_with(char::is_alphabetic))
