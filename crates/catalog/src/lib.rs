@@ -15,6 +15,7 @@ pub mod encoding;
 mod giving_up;
 mod history;
 mod home;
+mod journals;
 mod late_commits;
 mod lease;
 mod manifests;

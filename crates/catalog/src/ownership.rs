@@ -10,7 +10,7 @@ use chrono::{DateTime, Utc};
 use pivotwell_protocol::{Error, QueryId, Result, SqlState, Term};
 use pivotwell_replication::Origin;
 
-use crate::{Catalog, Durability, Row, values};
+use crate::{Catalog, Durability, Row, journals, values};
 
 /// A coordinator that has not renewed its lease for this long has lost it.
 pub const LEASE: Duration = Duration::from_secs(4);
@@ -167,22 +167,27 @@ impl Catalog {
             let taken = db.execute(
                 "UPDATE queries SET epoch = epoch + 1, owner = $1, coordinator = $2
                  WHERE query_id = $3 AND epoch = $4 AND epoch < $5 AND finished_at IS NULL
-                     AND (SELECT max(part) + 1 = count(*) FROM journals WHERE query_id = $3)",
+                     AND (SELECT max(part) + 1 = count(*) FROM journals
+                          WHERE query_id = $3 AND part >= 0)",
                 &values![id, member.name, from.query, from.epoch, Term::LAST_EPOCH],
             )?;
             if taken == 0 {
                 return Ok(None);
             }
-            let sql = "SELECT entries FROM journals WHERE query_id = $1 ORDER BY part";
-            let parts = db.map(sql, &values![from.query], |row| row.get(0))?;
-            Ok(Some((Term { epoch: from.epoch + 1, ..from }, parts)))
+            let sql = "SELECT part, entries FROM journals WHERE query_id = $1 ORDER BY part";
+            let rows = db.map(sql, &values![from.query], |row| Ok((row.get(0)?, row.get(1)?)))?;
+            Ok(Some((Term { epoch: from.epoch + 1, ..from }, journals::parts_in(rows))))
         })
     }
 
     /// The first part of the query's journal, unless the query has ended.
     pub fn start_of_journal(&self, query: QueryId) -> Result<Option<bytes::Bytes>> {
-        let sql = "SELECT entries FROM journals WHERE query_id = $1 AND part = 0";
-        self.database().read(|db| db.value(sql, &values![query]))
+        let sql =
+            "SELECT part, entries FROM journals WHERE query_id = $1 AND part <= 0 ORDER BY part";
+        self.database().read(|db| {
+            let rows = db.map(sql, &values![query], |row| Ok((row.get(0)?, row.get(1)?)))?;
+            Ok(journals::parts_in(rows).pop())
+        })
     }
 
     /// Asks the query's owner, whichever it is, to cancel it. Says whether it was unfinished.

@@ -325,9 +325,8 @@ fn statements(batch: &[Pending]) -> [Runs; 9] {
             QueryChange::Save(Save { pivots: new, journal, .. }) => {
                 pivots.extend(new.iter().map(|it| pivot(*term, it.0, *at, &it.1).into()));
                 journaled.extend(journal.iter().map(|_| values![term.query].into()));
-                parts.extend(
-                    journal.iter().map(|it| values![term.query, term.epoch, it.0, it.1].into()),
-                );
+                let rows = journal.iter().flat_map(|it| crate::journals::rows_of(it.0, &it.1));
+                parts.extend(rows.map(|it| values![term.query, term.epoch, it.0, it.1].into()));
             }
             QueryChange::Published => published.push(values![term.query, term.epoch].into()),
             QueryChange::End { .. } => ended.push(values![term.query].into()),

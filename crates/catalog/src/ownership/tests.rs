@@ -55,6 +55,26 @@ fn an_owner_that_has_been_taken_over_can_write_nothing() {
 }
 
 #[test]
+fn n25_a_long_start_of_a_journal_is_stored_in_pieces() {
+    on_each_backend(|location| {
+        let [old, new] = ["old", "new"].map(|name| start(location, name, "1").unwrap());
+        let term = old.begin_query("", "ada", "SELECT 1").unwrap();
+        let long = bytes::Bytes::from(Vec::from_iter(0..251).repeat(70_000));
+        let save = Save { journal: Some((0, long.clone())), ..Save::default() };
+        old.record_now(term, QueryChange::Save(save)).unwrap();
+        let longest = "SELECT CAST(max(length(entries)) AS BIGINT) FROM journals";
+        assert_eq!(old.database().read(|db| db.value::<u64>(longest, &[])), Ok(Some(8 << 20)));
+        assert!(new.start_of_journal(term.query).unwrap() == Some(long.clone()));
+
+        old.record_now(term, part(2)).unwrap();
+        assert!(new.take_over(term).unwrap().is_none(), "a part is missing");
+        old.record_now(term, part(1)).unwrap();
+        let (_, journal) = new.take_over(term).unwrap().unwrap();
+        assert!(journal == [long, vec![1].into(), vec![2].into()]);
+    });
+}
+
+#[test]
 fn seats_never_add_up_to_more_than_the_limit() {
     on_each_backend(|location| {
         let [first, second] = ["a", "b"].map(|name| start(location, name, "1").unwrap());

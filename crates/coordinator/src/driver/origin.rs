@@ -1,9 +1,10 @@
 //! What a query began with: part 0 of its journal.
 //!
 //! A new owner plans from this and never from the SQL, so the files, the statistics and `now()` are
-//! the ones that the first owner pinned.
+//! the ones that the first owner pinned. All but the version is compressed, since lists of files are long.
 
 use std::collections::HashSet;
+use std::io::BufWriter;
 use std::sync::Arc;
 
 use arrow::datatypes::{Schema, SchemaRef};
@@ -32,8 +33,11 @@ impl Origin {
         let mut dictionaries = DictionaryTracker::new(false);
         let mut encoder = IpcSchemaEncoder::new().with_dictionary_tracker(&mut dictionaries);
         let schema = encoder.schema_to_fb(schema);
-        let encoded = postcard::to_stdvec(&(control::version(), schema.finished_data(), self));
-        encoded.map(Into::into).map_err(Error::internal)
+        let version = postcard::to_stdvec(&control::version()).map_err(Error::internal)?;
+        let packer = BufWriter::new(zstd::Encoder::new(version, 1).map_err(Error::internal)?);
+        let written = postcard::to_io(&(schema.finished_data(), self), packer);
+        let packer = written.map_err(Error::internal)?.into_inner().map_err(Error::internal)?;
+        packer.finish().map(Into::into).map_err(Error::internal)
     }
 
     pub fn decode(encoded: &[u8]) -> Result<(Self, SchemaRef)> {
@@ -47,7 +51,9 @@ impl Origin {
             return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message)
                 .with_hint("Run the query again."));
         }
-        let (schema, origin): (Vec<u8>, _) = postcard::from_bytes(rest).map_err(Error::internal)?;
+        let rest = zstd::decode_all(rest).map_err(Error::internal)?;
+        let (schema, origin): (Vec<u8>, _) =
+            postcard::from_bytes(&rest).map_err(Error::internal)?;
         let schema = fb_to_schema(root_as_schema(&schema).map_err(Error::internal)?);
         Ok((origin, Arc::new(schema)))
     }
