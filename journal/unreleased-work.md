@@ -5,7 +5,6 @@ Each was merged with `-s ours`, which changes no file. Take a commit with `git c
 | Commit | Holds | Why it is left out |
 |---|---|---|
 | `b99ac9aa`, the tree of `362317e3` | Features and speed work | Correctness came first. |
-| `f1096119` | Fixes of lak4, lak6, lak8 to lak11, lak14, led5, led7, f45 and f48 | The whole suite has not run on it. It conflicts in `normal_form.rs`. |
 | `eda741b0` | Fixes of sql14 to sql17, cli19, cli20 and cli22. Expected failures for sql18 and cli21. | The whole suite has not run on it. |
 | `1d6ad926` | Fixes of what is left of n10 and sec5. Expected failures for sec10 and sec11. | It has never been compiled whole. |
 

@@ -21,3 +21,5 @@ Still text are `9%`, `<0.1`, `(1,200.00)`, `1 200` with a plain space, `9:00`, a
 **The remainder.** Percentages, amounts with a currency or a common unit, `<0.1`, `(1,200.00)`, `9:00`, `09:00 PM` and digits of other scripts are now refused too.
 `1 200` is refused only among values of other lengths, since telephone numbers look the same, and sort rightly. `09:00` stays text for that reason.
 A number of over 38 digits is a plain `numeric`. A value with a unit that the patterns do not know is still text.
+
+Of 70 more ways to save a sample, `100.75-` and `about 1200.5` still made their column text. They are refused too.

@@ -1,7 +1,16 @@
-# n25: a Flight SQL query of four million row groups fails with 58030, if there are two coordinators
+# n25: a Flight SQL query of four million row groups failed with 58030, if there were two coordinators
 
 **Found by** a review of the design at scale.
 
-**Cause.** A query that can be taken over writes all its tables' metadata into its journal (`driver/origin.rs`).
+**How it showed.** Four scans of 250,000 row groups with 32 columns gave "string or blob too big".
 
-**Open.** No fix was tried, and it has no test, since a table of that size is too slow to make. The journal would have to name a revision in place of the files.
+**Cause.** A query that can be taken over writes its lists of files, with the bounds of each row group, into its journal. That was one value, and both databases end at about 1 GB.
+
+**Fix.** It is compressed as it is encoded, and stored in pieces of 8 MiB in one transaction. So no size is too large for the database.
+
+**Tried.** To journal only the bounds of the query's columns saves nothing, since a scan has all of its table's. Which of them a later runtime filter will ask for is not known
+at the start, and a replay must cut the same slices. To name a revision in place of the files needs [versioned tables](../versioned-tables.md).
+
+**Cost.** Compression for each query that has a journal. The journal still grows with the files. Its format has changed, and no other version reads it.
+
+**Test.** `n25_…` in the catalog.

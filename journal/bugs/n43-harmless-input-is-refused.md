@@ -1,11 +1,18 @@
-# n43: some harmless input is refused
+# n43: some harmless input is refused (partly open)
 
-**How it shows.** A CSV file with two unnamed columns or a title row gives 22P04. Also refused are a file named `_committed_20260101`,
+**How it showed.** A CSV file with two unnamed columns or a title row gave 22P04. Also refused were a file named `_committed_20260101`,
 `coalesce(price / 7 * 1.01, price)` as Arrow, and some prepared writes of other Java clients. Each is a clear error.
 
 **Found by** a review of other systems' bug reports, and the fixes of f45, q62 and k74.
 
-**Open.** No fix was built. Columns of CSV are matched by name, and two empty names are ambiguous. To number them in `names_in` would break the tables that have stored
-such a header, so `places_in` would have to match them by their order. The other cases were not looked at.
+**Cause.** Columns of CSV are matched by name, and two empty names were ambiguous. Every `_committed_<digits>` was taken for Databricks'.
 
-**Tests.** `test_n43_…` in `tests/bugs/test_harmless_input.py`, expected to fail.
+**Fixed.** The second empty name is `unnamed_2`, and so on, both in a header and among the names that a table has stored. A mark that is no commit is passed over
+if its id is as short as a date or a time, and no listed file is Databricks'.
+
+**Open.** A title row is still refused, now as a title. To skip it would be a guess: `Report` above `id,kg` may as well be the header of one column above a bad row,
+and a wrong guess loses rows in silence. An option for it would change the stored format of tables.
+The `coalesce` can hold a stored value, which [must not be rounded](q62-a-numeric-leaves-with-20-decimals.md), and the values do not show which they are.
+The Java clients [cannot be told](k74-a-batch-without-parameters-runs-once.md) from a driver that loses rows. No fix of these two was tried.
+
+**Tests.** `test_n43_…` in `tests/lake/` and `tests/bugs/test_harmless_input.py`. The one that reads past a title is expected to fail.

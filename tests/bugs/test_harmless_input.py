@@ -35,6 +35,13 @@ def test_n43_a_csv_file_may_have_two_unnamed_columns(cluster, tmp_path):
     assert run(cluster, "SELECT id, kg FROM t") == [(1, 5)]
 
 
+@known_issue("a CSV file with a title row is refused", fails_with="22P04.*title")
+def test_n43_a_csv_file_may_have_a_title(cluster, tmp_path):
+    (tmp_path / "a.csv").write_text("Parcels of March,\nid,kg\n1,5\n")
+    run(cluster, f"CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{tmp_path}/a.csv'")
+    assert run(cluster, "SELECT id, kg FROM t") == [(1, 5)]
+
+
 @known_issue("many LATERAL lookups with LIMIT make too large a plan", fails_with="54001")
 def test_n26_a_query_may_have_ten_lateral_lookups(cluster):
     run(cluster, "CREATE TABLE t AS SELECT n, n % 2 AS k FROM generate_series(1, 4) g(n)")

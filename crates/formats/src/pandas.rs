@@ -4,7 +4,7 @@ use arrow::array::Int64Array;
 use arrow::datatypes::Field;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, RowSelector};
 use pivotwell_protocol::{Error, SqlState};
-use pivotwell_runtime::zones::PANDAS_PERIOD;
+use pivotwell_runtime::zones::is_period;
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -88,7 +88,7 @@ impl RangeIndex {
 /// type. Only a `column` that is declared as an integer is taken to want the count.
 pub fn check_is_no_period(column: &Field, written: &Field, location: &str) -> Result<(), Error> {
     let wants_count = column.metadata().contains_key(DECLARED) && column.data_type().is_integer();
-    if wants_count || written.extension_type_name() != Some(PANDAS_PERIOD) {
+    if wants_count || !is_period(written) {
         return Ok(());
     }
     let what = format!("a period of pandas, in column \"{}\" of {location},", column.name());

@@ -2,7 +2,7 @@
 //! constants and of arrays. Only types whose order is the same in SQL and in Parquet have them.
 
 use arrow::array::{Array, ArrayRef};
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::min_max::{MaxAccumulator, MinAccumulator};
 use datafusion::logical_expr::Accumulator;
@@ -71,14 +71,15 @@ pub fn of_array(array: &ArrayRef) -> Result<Span> {
     Ok(between(&least.evaluate()?, &most.evaluate()?).unwrap_or(Span::ALL))
 }
 
-pub const PANDAS_PERIOD: &str = "pandas.period";
+/// Whether a file's column has periods of pandas. A scan may refuse those, so their bounds rule out nothing.
+pub fn is_period(written: &Field) -> bool {
+    written.extension_type_name() == Some("pandas.period")
+}
 
 /// One for each row group. `schema` is the file's own.
 pub fn of_footer(footer: &ParquetMetaData, schema: &Schema) -> Vec<Zone> {
     let (groups, leaves) = (footer.row_groups(), footer.file_metadata().schema_descr());
-    // A scan refuses such a column, and must get to do so.
-    let fields =
-        schema.fields().iter().filter(|it| it.extension_type_name() != Some(PANDAS_PERIOD));
+    let fields = schema.fields().iter().filter(|it| !is_period(it));
     let columns = fields.filter_map(|field| {
         let key = key(field.name(), field.data_type())?;
         let column = StatisticsConverter::try_new(field.name(), schema, leaves).ok()?;

@@ -36,7 +36,8 @@ static LOCAL: LazyLock<Regex> = LazyLock::new(|| {
     let currency = r"([A-Z]{0,2}\p{Sc}|USD|EUR|GBP|CHF|JPY|CNY|INR|[NS][OE]K|DKK|kr\.?)";
     let unit = format!(r"(\s?(%|‰|°[CF]?|{currency})|\s([kmc]?[gm]|lbs?|ms|s|min|h|[kKMGT]i?B))");
     pattern(&[
-        &format!(r"([<>]=?|[≤≥~])\s?{amount}{unit}?"),
+        &format!(r"([<>]=?|[≤≥~≈]|(?i:about|approx\.?|ca\.))\s?{amount}{unit}?"),
+        &format!(r"{amount}(-| (CR|DR))"),
         &format!(r"[-+\u{{2212}}]?{currency}\s*{amount}|{amount}{unit}"),
         &format!(r"({currency}\s*)?\({currency}?{amount}{unit}?\)"),
         r"([0-9]|[1-9][0-9]{2,})(:[0-5][0-9]){1,2}(\.[0-9]+)?",

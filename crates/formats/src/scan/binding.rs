@@ -20,7 +20,7 @@ use super::names::{Renamed, check_belongs, check_distinct};
 use super::partition::Partition;
 use super::rules::Rules;
 use crate::footer::{meant, meant_as_clocks};
-use crate::pandas::{RangeIndex, check_is_no_period};
+use crate::pandas::RangeIndex;
 
 /// In the metadata of a column that has an id: its names in files that have none, one a line.
 pub const MAPPED_NAMES: &str = "pivotwell:mapped_names";
@@ -88,10 +88,6 @@ impl Binding {
                 }
             }
             let root = root.filter(|&at| at < footer.schema().fields().len());
-            if let Some(root) = root {
-                let written = footer.schema().field(root);
-                check_is_no_period(column, written, &file.location).map_err(fail)?;
-            }
             let index = noted.iter().find(|it| it.name == *column.name() && id(column).is_none());
             let index = index.filter(|it| it.is_whole || given.is_none());
             let is_in_file = root.is_some() || index.is_some();

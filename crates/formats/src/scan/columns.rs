@@ -19,7 +19,7 @@ use super::flat::FlatColumn;
 use super::splitter::SplitRowGroup;
 use super::stored_form::expand;
 use super::{LARGEST_VALUES_IN_POOL, Shape, infinity, julian};
-use crate::pandas::RangeIndex;
+use crate::pandas::{RangeIndex, check_is_no_period};
 use pivotwell_runtime::batch::change_deeply;
 
 /// Decodes some of the scan's fields for some rows of a row group. All batches but the last are
@@ -61,6 +61,9 @@ impl Columns {
                 fields.push((field, index.unwrap_or(Origin::Constant)));
                 continue;
             };
+            let (column, written) =
+                (file.binding.stored.columns.field(field), file.footer.schema().field(root));
+            check_is_no_period(column, written, &file.handle.file().location).map_err(fail)?;
             let open =
                 || FlatColumn::open(&file.handle, &file.footer, row_group, root, shape.pool_bytes);
             match if shape.splits_pages { None } else { file.handle.decode(open)? } {

@@ -175,7 +175,9 @@ impl Pruner {
         let (position, field) = self.fields.fields().find(name)?;
         let schema = file.footer.schema();
         let stored = schema.field(file.binding.roots[position]?);
-        if stored.data_type() != field.data_type() || file.binding.rules[position].changes_values()
+        if stored.data_type() != field.data_type()
+            || file.binding.rules[position].changes_values()
+            || pivotwell_runtime::zones::is_period(stored)
         {
             return None;
         }
