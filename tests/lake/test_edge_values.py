@@ -19,7 +19,7 @@ TIMES = [
     dt.datetime(2026, 10, 25, 1, 30),
     dt.datetime(9999, 12, 30),
 ]
-#: Each column's SQL type, Arrow type and values. pandas would turn integers beside a NULL into floats.
+#: Each column's SQL type, Arrow type and values. pandas turns integers beside a NULL into floats.
 COLUMNS = {
     "n": ("int8", pa.int64(), range(10, 70, 10)),
     "whole": ("int8", pa.int64(), [-(2**63), -1, 0, 1, 2**53 + 1, 2**63 - 1]),
