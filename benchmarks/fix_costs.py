@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from statistics import median
 
-from harness import datasets
+from harness import datasets, flight
 from harness.cluster import Cluster
 from harness.database import Database
 from harness.statistics import LIES
@@ -33,6 +33,8 @@ _SALES = """SELECT o_orderkey AS id, o_custkey % 5 AS dept,
 _DISTINCTS = """SELECT count(DISTINCT n), count(DISTINCT md5(n::text)), sum(DISTINCT n),
     approx_distinct(i % 2), count(*) FROM (SELECT i,
     CASE WHEN i % 7 > 0 THEN i * 7919 % 1000003 END AS n FROM generate_series(1, 150000) s(i)) t"""
+_LISTS = """SELECT sum(length(array_to_string(notes, ''))) FROM
+    (SELECT array_agg(l_comment) AS notes FROM lineitem GROUP BY l_partkey) t"""
 
 Times = Iterator[tuple[str, float]]
 
@@ -168,8 +170,30 @@ def distincts(scale: float, out: Path) -> Times:
         yield "distincts", warm(database, _DISTINCTS)
 
 
+def bulk(scale: float, out: Path) -> Times:
+    """Stores all of `lineitem`, gathers it into lists, and sends it over Flight SQL."""
+    with loaded("tpch", scale, out) as database:
+        digest = database.expect(_DIGEST.format("lineitem"))
+        stores, sends = [], []
+        for _ in range(3):
+            stores.append(timed(database, "CREATE TABLE kept AS SELECT * FROM lineitem"))
+            digest.check(database.client.run(_DIGEST.format("kept")).rows)
+            database.client.execute("DROP TABLE kept")
+        yield "store", median(stores)
+        yield "lists", warm(database, _LISTS)
+        with flight.connect(database.cluster) as connection, connection.cursor() as cursor:
+            for _ in range(3):
+                started = time.perf_counter()
+                cursor.execute("SELECT * FROM lineitem")
+                received = cursor.fetch_arrow_table()
+                sends.append(time.perf_counter() - started)
+                database.oracle.db.register("received", received)
+                digest.check(database.oracle.db.execute(_DIGEST.format("received")).fetchall())
+        yield "flight_answer", median(sends)
+
+
 def main() -> None:
-    every = (tpch, short, freight, spill, catalog, hiding, decimals, distincts)
+    every = (tpch, short, freight, spill, catalog, hiding, decimals, distincts, bulk)
     parts = {part.__name__: part for part in every}
     parser = argparse.ArgumentParser("python -m benchmarks.fix_costs", description=__doc__)
     parser.add_argument("--scale", type=float, default=1)
