@@ -10,3 +10,5 @@ again with smaller batches, as a worker does.
 **Test.** `test_c34_…` in `tests/bugs/test_budgets.py`.
 
 **Cost.** None. Full batches of values of over 8 KiB still fail there.
+
+**What is left** is shown by `test_c34_…` in `tests/bugs/test_open_limits.py`, which is expected to fail.

@@ -24,3 +24,5 @@ Format: the 20 bytes, which pyarrow and DuckDB pass over.
 times and a dictionary with unused entries, written by pyarrow in seven ways and by DuckDB.
 One bit at a time was flipped at 500 places in two of our own exports, of the coordinator and of a worker. 499 were errors, and one
 changed no row.
+
+**What is left** is shown by `test_f32_…` in `tests/bugs/test_open_limits.py`, which is expected to fail.

@@ -17,3 +17,5 @@ catalog holds the very same whether the death came just before or just after the
 survivor chose would be false in one of the two. `test_p19_…` in `tests/bugs/test_limits.py` shows that, and [the docs](../../docs/failures.md#what-is-not-promised) list it as a limit.
 
 **Second try.** After each of 300 small, large and empty answers another connection at once saw no row but `finished`.
+
+**What is left** is shown by `test_p19_…` in `tests/bugs/test_open_limits.py`, which is expected to fail.

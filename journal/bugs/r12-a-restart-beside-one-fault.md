@@ -12,3 +12,5 @@ ordered was not.
 
 **Cost.** Such a restart can take up to the 25 s of a drain. The wait has an end, so a query that outlasts it can still meet a restart and a
 fault at once. That is [trouble with two workers](../../docs/failures.md#the-one-exception).
+
+**What is left** is shown by `test_r12_…` in `tests/bugs/test_open_limits.py`, with `-m long`, which is expected to fail.

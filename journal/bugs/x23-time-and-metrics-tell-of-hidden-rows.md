@@ -17,3 +17,5 @@ contents of the hidden tables, whose size has no bound. Memory, running tasks an
 
 **Second try,** by a tester. It held. The reader of a hiding view got no row of `system.query_steps`, `query_stages` or `query_workers`, where an administrator got some. Its `EXPLAIN ANALYZE` had no profile, and
 `system.queries` and the console's API had no cost. On the coordinator, only the counts of queries and of streamed rows, and times, moved in `/metrics`. Workers' metrics were not tried again.
+
+**What is left** is shown by `test_x23_…` in `tests/bugs/test_open_limits.py`, with `-m long`, which is expected to fail.

@@ -1,0 +1,10 @@
+# n9: an upgrade from `2a11e0a` changes `numeric(38, 20)` and seeded samples (open: it cannot be known)
+
+**How it shows.** Such a column becomes a plain `numeric`, and `TABLESAMPLE … REPEATABLE` of a stored table gives other rows than before, once.
+
+**Found by** a review of what the docs and the journal admit.
+
+**Why it stays.** That version stored a plain `numeric` as `numeric(38, 20)`, so nothing says which was declared. The plain type rounds no value, so it is the
+safe guess. Its samples depended on the names of files, which each merge changed (s29). There is thus no one earlier sample to keep.
+
+**Test.** None fails, as no stored value changes. Both are among [the steps of that upgrade](../../docs/running.md).
