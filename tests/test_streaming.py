@@ -35,12 +35,8 @@ def tag() -> str:
 
 @pytest.fixture
 def connection(tpch, tag):
-    # The slices of ENDLESS that are running when its reader stalls can pass the usual quota. The
-    # query would then be ended for that, if a test took over a second to go on.
-    tpch.client.execute("ALTER USER ALL SET pivotwell.max_spool = '8GiB'")
     with contextlib.closing(tpch.cluster.connect(application_name=tag)) as connection:
         yield connection
-    tpch.client.execute("ALTER USER ALL RESET pivotwell.max_spool")
 
 
 def history(client: Client, tag: str) -> list:
