@@ -105,11 +105,58 @@ def test_n16_a_limit_ends_a_recursion_that_an_outer_join_keeps(ours, large, join
     assert rows == [(1, None), (2, 1), (3, 2)]
 
 
-@known_issue(
-    "a LIMIT does not end an endless recursion that is inner-joined to a large table",
-    fails_with="57014",
+#: Each with its answer. PostgreSQL may hash the recursion too, and is no referee here.
+JOINED = {
+    "r JOIN large ON id = n LIMIT 3": [1, 2, 3],
+    "large JOIN r ON id = n - 14 LIMIT 4": [15, 16, 17, 18],
+    "r JOIN large ON id = n LIMIT 3 OFFSET 62": [63, 64, 65],
+    "r JOIN large ON id = n AND id IN (2, 30, 70) LIMIT 3": [2, 30, 70],
+    "r JOIN large a ON a.id = n JOIN large b ON b.id = a.id - 20 LIMIT 2": [21, 22],
+    "r WHERE n IN (SELECT id * 9 FROM large) LIMIT 3": [9, 18, 27],
+    "r WHERE n NOT IN (SELECT id * 2 FROM large) LIMIT 3 OFFSET 7": [15, 17, 19],
+    "r WHERE EXISTS (SELECT FROM large WHERE id = n - 15) LIMIT 2": [16, 17],
+    "r WHERE NOT EXISTS (SELECT FROM large WHERE id = n AND id % 10 > 0) LIMIT 2": [10, 20],
+    "r JOIN (SELECT max(id) m FROM large GROUP BY id / 10) g ON m = n LIMIT 2": [9, 19],
+    "r JOIN (SELECT rank() OVER (ORDER BY id / 10) k FROM large) w ON k = n LIMIT 2 OFFSET 18": [
+        10,
+        20,
+    ],
+    "(SELECT lead(id) OVER () n FROM r JOIN large ON id = r.n * 3) s LIMIT 2": [6, 9],
+}
+
+
+@pytest.mark.parametrize("strategy", ["auto", "shuffle", "broadcast"])
+@pytest.mark.parametrize("rest", JOINED)
+def test_run8_a_limit_ends_a_recursion_past_any_join(ours, large, rest, strategy):
+    ours.execute(f"SET statement_timeout = '120s'; SET pivotwell.join_strategy = '{strategy}'")
+    assert [n for (n,) in ours.execute(f"{ENDLESS} SELECT n FROM {rest}")] == JOINED[rest]
+
+
+@pytest.mark.parametrize("chaos", range(3))
+@pytest.mark.parametrize("rounds", [15, 16, 17, 70])
+def test_run8_a_joined_recursion_that_ends_first_yields_each_row_once(ours, large, rounds, chaos):
+    ours.execute(f"SET pivotwell.pivot_chaos = {chaos}")
+    sql = f"{ENDLESS[:-1]} WHERE n < {rounds}) SELECT n FROM r JOIN large ON id = n LIMIT 99"
+    assert [n for (n,) in ours.execute(sql)] == list(range(1, rounds + 1))
+
+
+def test_run8_all_rounds_meet_the_same_random_rows(ours, large):
+    rows = ours.execute(f"""{ENDLESS} SELECT x
+        FROM r JOIN (SELECT id, random() x FROM large) s ON id = n % 2 + 1 LIMIT 40""").fetchall()
+    assert rows == rows[:2] * 20
+
+
+@cases(
+    lead="SELECT n, lead(n) OVER (), lead(n, 3, 0) OVER (), row_number() OVER () FROM r LIMIT 3",
+    lag="SELECT lag(n, -2) OVER (), lead(n, -2) OVER () FROM r LIMIT 2 OFFSET 2",
+    frame="SELECT sum(n) OVER (ROWS BETWEEN 1 PRECEDING AND 2 FOLLOWING) FROM r LIMIT 3",
+    twice="SELECT lead(m, 2) OVER () FROM (SELECT lead(n) OVER () m FROM r) s LIMIT 3",
 )
-def test_run8_a_limit_ends_a_recursion_past_an_inner_join(ours, large):
-    ours.execute("SET statement_timeout = '3s'")
-    rows = ours.execute(f"{ENDLESS} SELECT n FROM r JOIN large ON id = n LIMIT 3").fetchall()
-    assert rows == [(1,), (2,), (3,)]
+def test_run8_a_limit_ends_a_recursion_under_a_window_that_looks_ahead(agree, sql):
+    agree(f"SET statement_timeout = '60s'; {ENDLESS} {sql}")
+
+
+def test_run8_a_row_that_is_kept_has_its_successor_although_a_rounds_rows_tie(ours):
+    rows = ours.execute("""WITH RECURSIVE r(n) AS (SELECT id FROM u UNION ALL SELECT n + 9 FROM r)
+        SELECT n, lead(n, 2) OVER () FROM r LIMIT 7""").fetchall()
+    assert len({later for _, later in rows} - {None}) == 7

@@ -9,6 +9,7 @@
 **Fix.** `typing/first_rounds.rs` gives the recursion a limit of its own, through the outer joins that keep its rows, and through windows that have no keys and look only back.
 
 **Not chosen.** A limit of a few more rows for `lead` and for frames that look ahead. The rows of one round tie, so the outer limit could keep a row whose successor had been cut off.
+[run8](run8-a-limit-past-an-inner-join.md) later found a way round that.
 
 **Cost.** One more small stage in such a query.
 

@@ -1,12 +1,21 @@
-# run8: a `LIMIT` does not end an endless recursion that is inner-joined to a large table (open)
+# run8: a `LIMIT` did not end an endless recursion that was inner-joined to a large table
 
 **Found by** a search for other cases of [n16](n16-a-limit-did-not-end-a-recursion.md).
 
-**Shows.** `SELECT n FROM r JOIN large ON id = n LIMIT 3` runs until it is cancelled, if `r` is endless and `large` has 200,000 rows. So does `n IN (SELECT id FROM large)`.
+**Showed.** `SELECT n FROM r JOIN large ON id = n LIMIT 3` ran until it was cancelled, if `r` was endless and `large` had 200,000 rows. So did `n IN (SELECT id FROM large)`, and `lead(n) OVER ()`.
 
-**Cause,** by reading. The join builds on the recursion or shuffles it, and both wait for its end.
+**Cause.** The join builds on the recursion or shuffles it, and both wait for its end. So does a window.
 
-**Tried.** n16's limit on the recursion does not apply, since the join may drop any number of its rows. The planner would have to join each round by itself, or keep the recursion
-as the probe side of a broadcast that may not fit. Neither was built.
+**Fix.** `planner/src/later_rounds.rs` suspends such a recursion after 16 rounds, and its joins see it end there. If they yield too few rows, it goes on to 64, 256 and so on,
+below fresh copies of them. A side that could differ between two copies is computed once and shared. A recursion that probes a broadcast is not suspended, since its limit already ends it.
 
-**Test.** `test_run8_…` in `tests/test_early_limits.py` is expected to fail.
+A window that looks `k` rows ahead gets `k` more rows. It numbers them, and keeps the first by that number, because the rows of a round tie.
+
+**Not chosen.** Joining each round by itself reads the large table once a round. Forcing a broadcast fails where the table does not fit.
+
+**Cost.** Under a `LIMIT` that is not reached, a recursion of 1,000 rounds reads the other side four times, and not once. One of fewer than 16 rounds reads it once. A side with a window, a limit
+or a volatile call is stored whole, and so gets no runtime filter.
+
+**Left.** An endless recursion that is read twice, or through `DISTINCT`, still runs until it fails with 54000. The manual does not promise those.
+
+**Tests.** `test_run8_…` in `tests/test_early_limits.py`.

@@ -97,8 +97,9 @@ impl Planner {
                     ..demand
                 };
                 let mut pipelines = self.prepare(&mut apply.input, below);
+                let is_whole = apply.later_rounds.is_none();
                 if let Some(layout) = &apply.needs
-                    && pipelines.first_mut().is_some_and(|pipeline| !pipeline.try_gather(layout))
+                    && pipelines.first_mut().is_some_and(|it| !(is_whole && it.try_gather(layout)))
                 {
                     let storage = Storage { layout, strict: true, reader: Some(&apply.operator) };
                     self.store(&mut apply.input, storage, below);

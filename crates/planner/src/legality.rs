@@ -67,6 +67,11 @@ pub fn may_begin_again(plan: &Plan) -> bool {
 
 /// Whether two copies of `plan` could run side by side, and would yield the same rows.
 pub fn may_repeat(plan: &Plan, estimates: &Estimates) -> bool {
+    is_steady(plan, estimates) && !plan.any(&Plan::is_aggregated)
+}
+
+/// Whether `plan` could run again, and would yield the same rows but for the rounding of sums.
+pub fn is_steady(plan: &Plan, estimates: &Estimates) -> bool {
     let steady = |exprs: &[ExprId]| exprs.iter().all(|&expr| !estimates.expr(expr).volatile);
     let repeats = |node: &Plan| match node {
         Plan::Source(source) => match &source.origin {
@@ -78,12 +83,20 @@ pub fn may_repeat(plan: &Plan, estimates: &Estimates) -> bool {
             Operator::Project(columns) => columns
                 .iter()
                 .all(|column| !matches!(column.1, Value::Expr(expr) if !steady(&[expr]))),
+            Operator::PartialAggregate(aggregate) | Operator::FinalAggregate(aggregate) => {
+                aggregate.calls.iter().all(|call| steady(&[call.call]))
+            }
             _ => false,
         },
         Plan::Join(join) => join.role == Role::Written && steady(&join.residual),
         _ => true,
     };
     !plan.any(&|node| !repeats(node)) && may_begin_again(plan)
+}
+
+/// Whether the values of `side` come out of such a join as they went in, and are never padded.
+pub fn keeps_rows(kind: JoinKind, side: Side) -> bool {
+    kind == JoinKind::Inner || kind != JoinKind::Full && kind.preserves(side)
 }
 
 /// Whether a projection only drops columns, which any plan does by itself.

@@ -17,6 +17,7 @@ mod explain;
 mod first_slices;
 mod forecast;
 mod graph;
+mod later_rounds;
 mod launch;
 mod legality;
 mod order;

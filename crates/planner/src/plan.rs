@@ -12,6 +12,8 @@ use pivotwell_protocol::{
     Marks, Operator, RuntimeFilter, Side, Size, Span, StageId, Strategy, TableId, Zone,
 };
 
+use crate::later_rounds::LaterRounds;
+
 pub type Columns = BTreeSet<ColumnId>;
 
 #[derive(Clone, Debug)]
@@ -82,6 +84,8 @@ pub struct Apply {
     pub operator: Operator,
     /// Which rows must meet in one task. `Hashed` by no columns means all of them.
     pub needs: Option<Layout>,
+    /// Set while `input` may lack the later rounds of a recursion. The operator waits for them.
+    pub later_rounds: Option<Box<LaterRounds>>,
 }
 
 #[derive(Clone, Debug)]
@@ -175,6 +179,14 @@ pub struct Recursive {
     pub is_ordered: bool,
     /// The round before is still being read, so this one may run but not yet be handed on.
     pub is_early: bool,
+    /// The round before which its [`LaterRounds`] decide whether it goes on.
+    pub stops_before: Option<i64>,
+}
+
+impl Recursive {
+    pub fn has_stopped(&self) -> bool {
+        self.stops_before == Some(self.number.1)
+    }
 }
 
 impl Default for Plan {
@@ -199,11 +211,16 @@ impl Plan {
     }
 
     pub fn apply(self, operator: Operator) -> Self {
-        Self::Apply(Box::new(Apply { input: self, operator, needs: None }))
+        Self::Apply(Box::new(Apply { input: self, operator, needs: None, later_rounds: None }))
     }
 
     pub fn apply_after(self, needs: Layout, operator: Operator) -> Self {
-        Self::Apply(Box::new(Apply { input: self, operator, needs: Some(needs) }))
+        Self::Apply(Box::new(Apply {
+            input: self,
+            operator,
+            needs: Some(needs),
+            later_rounds: None,
+        }))
     }
 
     /// The union of at least one plan, flattened, and without those known to be empty.

@@ -136,6 +136,7 @@ impl Planner {
         for (plan, needed) in plans.iter_mut().zip(needed) {
             self.choose_strategies(plan, &needed);
         }
+        self.plan_later_rounds(&mut plans);
         self.first_plans = plans.clone();
         self.begin(plans);
         self.considered = self.join_estimates();

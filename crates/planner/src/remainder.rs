@@ -142,6 +142,9 @@ impl Planner {
                 let Some(merged) = self.merge_union(inputs) else { return is_released };
                 merged
             }
+            Plan::Apply(sort) if sort.later_rounds.is_some() => {
+                return self.tend_later_rounds(sort);
+            }
             Plan::Apply(apply)
                 if apply.input.is_empty() && !legality::yields_without_input(&apply.operator) =>
             {
@@ -206,7 +209,10 @@ impl Planner {
 
     /// Once a round is sealed, the recursion is that round together with a recursion from the next.
     fn next_round(&mut self, recursive: &Recursive) -> Option<Plan> {
-        let parts = recursive.round.sealed_parts().filter(|_| !recursive.is_early)?;
+        let parts = recursive
+            .round
+            .sealed_parts()
+            .filter(|_| !recursive.is_early && !recursive.has_stopped())?;
         let &Recursive { ref step, ref columns, ref seen, number, is_ordered, .. } = recursive;
         let mut done = Plan::sealed(parts.clone(), columns.clone());
         if is_ordered {
@@ -255,6 +261,7 @@ impl Planner {
             number: (number.0, number.1 + 1),
             is_ordered,
             is_early: is_ordered,
+            stops_before: recursive.stops_before,
         };
         Some(Plan::Union(vec![done, Plan::Recursive(Box::new(rest))]))
     }
@@ -275,6 +282,9 @@ fn add_awaited(plan: &Plan, awaited: &mut BTreeSet<usize>) {
     plan.visit(&mut |node| match node {
         Plan::Awaited(Awaited::Shared(index), _) => drop(awaited.insert(*index)),
         Plan::Recursive(recursive) => add_awaited(&recursive.step, awaited),
+        Plan::Apply(sort) => {
+            sort.later_rounds.iter().for_each(|it| add_awaited(&it.pattern, awaited))
+        }
         Plan::Filling(filling) => filling.whole.iter().for_each(|it| add_awaited(it, awaited)),
         _ => {}
     });

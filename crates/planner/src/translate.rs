@@ -115,6 +115,7 @@ impl Translator<'_> {
                     number: (number, 0),
                     is_ordered: false,
                     is_early: false,
+                    stops_before: None,
                 }))
             }
         }

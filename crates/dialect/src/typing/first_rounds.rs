@@ -6,14 +6,19 @@
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{JoinType, Result};
+use datafusion::common::{JoinType, Result, ScalarValue};
+use datafusion::functions_window::row_number::row_number;
+use datafusion::logical_expr::expr::NullTreatment;
 use datafusion::logical_expr::{
-    Expr, FetchType, Limit, LogicalPlan, SkipType, WindowFrameBound, WindowFrameUnits, lit,
+    Expr, FetchType, Limit, LogicalPlan, SkipType, Window, WindowFrameBound, WindowFrameUnits, col,
+    lit,
 };
 
-use crate::algebra::{map_inputs, mentions};
-use crate::subquery::{is_outer, is_subquery};
-use crate::with::computed_once;
+use super::order::reads_rounds;
+use crate::algebra::{any_node, columns, filter, map_inputs, mentions, project, take};
+use crate::subquery::is_outer;
+
+const POSITION: &str = "__position";
 
 /// The untyped input of `limit`, whose counts are typed.
 pub fn input_of(limit: &Limit) -> Result<LogicalPlan> {
@@ -34,60 +39,61 @@ pub fn input_of(limit: &Limit) -> Result<LogicalPlan> {
 #[recursive::recursive]
 fn with_limit(plan: LogicalPlan, rows: i64, is_awaited: bool) -> Result<LogicalPlan> {
     match plan {
-        _ if computed_once(&plan).is_some() => Ok(plan),
-        _ if is_awaited && streams_rounds(&plan) => {
-            let fetch = Some(Box::new(lit(rows)));
-            Ok(LogicalPlan::Limit(Limit { skip: None, fetch, input: plan.into() }))
-        }
+        _ if !reads_rounds(&plan) => Ok(plan),
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => {
             map_inputs(plan, |input| with_limit(input, rows, is_awaited))
         }
-        LogicalPlan::Window(ref window) if window.window_expr.iter().all(looks_only_back) => {
-            map_inputs(plan, |input| with_limit(input, rows, true))
-        }
-        LogicalPlan::Join(mut join) => {
-            let kept = match join.join_type {
-                JoinType::Left => &mut join.left,
-                JoinType::Right => &mut join.right,
-                _ => return Ok(LogicalPlan::Join(join)),
+        LogicalPlan::Window(window) => {
+            let mut reaches = window.window_expr.iter().map(rows_ahead);
+            let ahead = reaches.try_fold(0, |most, own| Some(own?.max(most)));
+            let Some(read) = ahead.and_then(|ahead| rows.checked_add(ahead)) else {
+                return Ok(LogicalPlan::Window(window));
             };
+            let input = with_limit(take(window.input), read, true)?.into();
+            let window = Window { input, ..window };
+            if read == rows { Ok(LogicalPlan::Window(window)) } else { first_of(window, rows) }
+        }
+        LogicalPlan::Join(mut join)
+            if matches!(join.join_type, JoinType::Left | JoinType::Right) =>
+        {
+            let kept =
+                if join.join_type == JoinType::Left { &mut join.left } else { &mut join.right };
             *kept = Arc::new(with_limit(kept.as_ref().clone(), rows, true)?);
             Ok(LogicalPlan::Join(join))
+        }
+        _ if is_awaited && !any_node(&plan, |node| mentions(node, is_outer)) => {
+            let fetch = Some(Box::new(lit(rows)));
+            Ok(LogicalPlan::Limit(Limit { skip: None, fetch, input: plan.into() }))
         }
         _ => Ok(plan),
     }
 }
 
-/// Whether `plan` only filters and projects a recursion.
-#[recursive::recursive]
-fn streams_rounds(plan: &LogicalPlan) -> bool {
-    match plan {
-        LogicalPlan::RecursiveQuery(_) => true,
-        LogicalPlan::Filter(_) | LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => {
-            computed_once(plan).is_none()
-                && !mentions(plan, |it| is_subquery(it) || is_outer(it))
-                && streams_rounds(plan.inputs()[0])
-        }
-        _ => false,
-    }
+/// The first `rows` in the window's own order. The rows of a round tie, so a limit could keep a later
+/// one, whose successors have been cut off.
+fn first_of(Window { input, mut window_expr, schema }: Window, rows: i64) -> Result<LogicalPlan> {
+    window_expr.push(row_number().alias(POSITION));
+    let numbered = LogicalPlan::Window(Window::try_new(window_expr, input)?);
+    project(filter(numbered, vec![col(POSITION).lt_eq(lit(rows))]), columns(&schema))
 }
 
-/// Whether a window call takes its input as that comes, and reads no later row.
-fn looks_only_back(call: &Expr) -> bool {
-    let Expr::WindowFunction(call) = call.clone().unalias() else { return false };
+/// How many later rows a window call reads, if it takes its input as that comes.
+fn rows_ahead(call: &Expr) -> Option<i64> {
+    let Expr::WindowFunction(call) = call.clone().unalias() else { return None };
     let (params, frame) = (&call.params, &call.params.window_frame);
-    let is_count = |offset: &Expr| {
-        offset.as_literal().is_some_and(|value| value.cast_to(&DataType::UInt64).is_ok())
+    if !(params.partition_by.is_empty() && params.order_by.is_empty()) {
+        return None;
+    }
+    let count = |value: &ScalarValue| i64::try_from(value.cast_to(&DataType::Int64).ok()?).ok();
+    let offset = || params.args.get(1).map_or(Some(1), |offset| count(offset.as_literal()?));
+    let ahead = match (call.fun.name(), &frame.end_bound) {
+        ("row_number" | "rank" | "dense_rank", _) => 0,
+        ("lag", _) => offset()?.checked_neg()?,
+        ("lead", _) => offset()?,
+        ("ntile" | "percent_rank" | "cume_dist", _) => return None,
+        _ if frame.units != WindowFrameUnits::Rows => return None,
+        (_, WindowFrameBound::Following(rows)) => count(rows)?,
+        _ => 0,
     };
-    params.partition_by.is_empty()
-        && params.order_by.is_empty()
-        && match call.fun.name() {
-            "row_number" | "rank" | "dense_rank" => true,
-            "lag" => params.args.get(1).is_none_or(is_count),
-            "lead" | "ntile" | "percent_rank" | "cume_dist" => false,
-            _ => {
-                frame.units == WindowFrameUnits::Rows
-                    && !matches!(frame.end_bound, WindowFrameBound::Following(_))
-            }
-        }
+    (ahead <= 0 || params.null_treatment != Some(NullTreatment::IgnoreNulls)).then_some(ahead)
 }

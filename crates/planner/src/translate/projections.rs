@@ -4,7 +4,7 @@
 //! join above reads is *lifted*: it is computed after those joins instead. One that a join does read
 //! is *sunk* to the one input that it is computed from. What can do neither stays, as a wall.
 
-use pivotwell_protocol::{ColumnId, JoinKind, Operator, Side, Value};
+use pivotwell_protocol::{ColumnId, Operator, Side, Value};
 
 use crate::estimates::Estimates;
 use crate::legality;
@@ -17,7 +17,8 @@ pub fn cleared(mut join: Join, estimates: &Estimates) -> Plan {
     let (shown, mut lifted) = (join.columns(), Vec::new());
     for side in [Side::Probe, Side::Build] {
         let read = estimates.needed_of(&join, side, &Columns::new());
-        let peeled = keeps_rows(join.kind, side).then(|| peel(join.side(side), &read, estimates));
+        let peeled =
+            legality::keeps_rows(join.kind, side).then(|| peel(join.side(side), &read, estimates));
         if let Some((plan, layers)) = peeled.flatten().filter(|it| !it.1.is_empty()) {
             *join.side_mut(side) = plan;
             lifted.extend(layers);
@@ -29,11 +30,6 @@ pub fn cleared(mut join: Join, estimates: &Estimates) -> Plan {
     let layers = lifted.into_iter().filter(|layer| !layer.is_empty());
     let plan = layers.fold(Plan::from(join), extended);
     plan.apply(Operator::Project(shown.into_iter().map(|it| (it, Value::Column(it))).collect()))
-}
-
-/// Whether the values of `side` come out of such a join as they went in, and are never padded.
-fn keeps_rows(kind: JoinKind, side: Side) -> bool {
-    kind == JoinKind::Inner || kind != JoinKind::Full && kind.preserves(side)
 }
 
 /// Takes the projections off the top of a tree of joins. Returns what is left, which has the
@@ -87,7 +83,7 @@ fn sink(plan: &mut Plan, computed: (ColumnId, Value), reads: &Columns) -> Option
     match plan {
         Plan::Join(join) => {
             let has_all = |&side: &Side| {
-                keeps_rows(join.kind, side) && reads.is_subset(&join.side(side).columns())
+                legality::keeps_rows(join.kind, side) && reads.is_subset(&join.side(side).columns())
             };
             let side = [Side::Probe, Side::Build].into_iter().find(has_all)?;
             return sink(join.side_mut(side), computed, reads);
