@@ -4,6 +4,9 @@
 //! *suspect*, and gets one more try, with a worker to itself. If that is fatal too, the query fails.
 //! While it has a suspect, a query starts no other attempt of that stage and no speculative one. A
 //! worker that merely vanishes names nobody, so a kill from outside counts against no query.
+//!
+//! A crash can also make a query start over, with new slices in place of its suspects. Once that has
+//! happened twice, all of its attempts are made alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,6 +20,9 @@ use crate::workers::{Liveness, Workers};
 /// Programs above this size may together take one part in so many of a worker's memory.
 const LARGE_PROGRAM_BYTES: usize = 64 << 10;
 const PROGRAMS_DIVISOR: u64 = 24;
+
+/// One crash may name any query, and to run alone throughout is too slow for that.
+const EVASIONS_FORGIVEN: u32 = 1;
 
 /// An open query, with the size of its program.
 pub struct Program<'a> {
@@ -77,6 +83,10 @@ pub struct Poison {
     suspects: BTreeSet<(StageId, usize)>,
     /// The latest attempt that was made alone.
     retry: Option<(AttemptId, WorkerId)>,
+    /// How often the query has started over before its suspects were tried.
+    evasions: u32,
+    /// This attempt and all later ones are made alone.
+    alone_from: Option<AttemptId>,
 }
 
 /// Which of a stage's waiting slices may start.
@@ -95,13 +105,13 @@ impl Poison {
     /// Returns the error that ends the query, if the attempt was made alone and was fatal. That
     /// holds even if a pivot has dismissed it meanwhile.
     pub fn verdict(&self, id: AttemptId, outcome: &Result<Finished, Failure>) -> Option<Error> {
-        let (Some((retry, _)), Err(Failure::Fatal(cause))) = (self.retry, outcome) else {
-            return None;
-        };
+        let Err(Failure::Fatal(cause)) = outcome else { return None };
+        let was_alone = self.retry.is_some_and(|(retry, _)| retry == id)
+            || self.alone_from.is_some_and(|first| first <= id);
         let message = format!("the query crashed a worker, and again when run alone: {cause}");
         let hint =
             "It may call a function with arguments that it cannot bear, or read a damaged file.";
-        (retry == id).then(|| Error { message, ..cause.clone() }.with_hint(hint))
+        was_alone.then(|| Error { message, ..cause.clone() }.with_hint(hint))
     }
 
     pub fn allows(
@@ -131,11 +141,20 @@ impl Poison {
 
     /// Says whether an attempt that begins must be made alone.
     pub fn begin(&mut self, id: AttemptId, attempt: &Attempt) -> bool {
+        if self.evasions > EVASIONS_FORGIVEN {
+            self.alone_from.get_or_insert(id);
+            return true;
+        }
         let alone = self.suspects.contains(&(attempt.stage, attempt.slice));
         if alone {
             self.retry = Some((id, attempt.worker));
         }
         alone
+    }
+
+    /// The query is about to discard all of its stages.
+    pub fn start_over(&mut self) {
+        self.evasions += u32::from(!std::mem::take(&mut self.suspects).is_empty());
     }
 
     pub fn acquit(&mut self, stage: StageId, slice: usize) {

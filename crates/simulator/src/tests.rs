@@ -126,9 +126,8 @@ fn n14_rows_that_can_vary_are_not_drawn_again_at_every_stall() {
 }
 
 #[test]
-#[should_panic(expected = "rows that cannot be computed again")]
-fn run9_a_query_that_crashes_workers_ends_no_other() {
-    simulate_poison(72_326_145).unwrap();
+fn run9_poison_is_found_although_each_crash_makes_its_query_start_over() {
+    assert!(simulate_poison(72_326_145).unwrap().0.contains_key("poison was found"));
 }
 
 #[test]

@@ -290,6 +290,7 @@ impl QueryExecution {
         self.state.start_over();
         self.totals.attempts_retried += 1;
         self.releases.start_over();
+        self.poison.start_over();
         let dismissed = self.ledger.clear();
         self.dismiss(cx, dismissed, DiscardReason::StartedOver);
         self.trace.expenses.discard_stages(DiscardReason::StartedOver, |_| true);
