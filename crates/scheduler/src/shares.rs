@@ -15,7 +15,8 @@
 //! Lengths are guesses, so a query may still be waiting when it should have ended. Were it then first
 //! in line, a crowd of such queries would be served as they came, long or short. So no rank falls
 //! below a part of the query's whole length, and an overdue query keeps its part of the division
-//! instead. Those who go ahead of it run up a debt, until it is their turn to wait.
+//! instead. Those who go ahead of it run up a debt, until it is their turn to wait. Ever new users have
+//! no debts, so that part also shrinks with all that has been borrowed since the query was due.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -23,8 +24,11 @@ use std::time::Duration;
 
 use pivotwell_protocol::QueryId;
 
-/// However much a query is owed, it ranks no sooner than a new one that is this many times shorter.
+/// A query that has just become overdue ranks no sooner than a new one that is this many times shorter.
 const MOST_OVERTAKING: f64 = 4.0;
+
+/// That factor grows by this one whenever it has been overtaken for as long again as it should have taken.
+const OVERTAKING_WHEN_LATE: f64 = 4.0;
 
 /// Where a query stands in line. The least goes first.
 pub type Rank = (Duration, QueryId);
@@ -46,6 +50,15 @@ pub struct Shares {
     accounts: BTreeMap<QueryId, Account>,
     /// How many users have a part.
     sharing: u32,
+    totals: Totals,
+}
+
+/// Slot time, since the coordinator started.
+#[derive(Clone, Copy, Debug, Default)]
+struct Totals {
+    used: Duration,
+    /// What queries had had beyond their share when they ended.
+    borrowed: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -67,6 +80,9 @@ struct Account {
     forgone: Duration,
     /// While it has a part: the time on the clock at which that comes to its need.
     finish: Option<Duration>,
+    opened_at: Totals,
+    /// While it is overdue: since when.
+    due_at: Option<Totals>,
 }
 
 /// The slot time that recent tasks took, and what the planner had expected of them. It prices work on
@@ -101,7 +117,7 @@ impl Shares {
         self.users.resize_with(self.users.len().max(user + 1), User::default);
         self.users[user].name = name;
         self.users[user].open += 1;
-        self.accounts.insert(query, Account { user, ..Account::default() });
+        self.accounts.insert(query, Account { user, opened_at: self.totals, ..Account::default() });
     }
 
     /// A number that stands for its user, while the query is open.
@@ -113,7 +129,9 @@ impl Shares {
     pub fn close(&mut self, query: QueryId, used: Duration) {
         self.revise(query, Need { used, ..Need::default() });
         if let Some(account) = self.accounts.remove(&query) {
-            self.users[account.user].open -= 1;
+            let user = &mut self.users[account.user];
+            user.open -= 1;
+            self.totals.borrowed += account.finish.unwrap_or_default().saturating_sub(user.clock);
         }
     }
 
@@ -135,22 +153,28 @@ impl Shares {
             user.overdue += u32::from(waits);
         }
         account.need = new;
+        account.due_at = (need <= had && waits).then(|| account.due_at.unwrap_or(self.totals));
         account.finish = (need > had || waits).then_some(finish);
         self.sharing += u32::from(user.sharers() > 0);
         if !waits {
             // It may have been given more than it turns out to need.
             account.forgone += had.saturating_sub(need);
-            self.divide(had.saturating_sub(need));
+            self.share_out(had.saturating_sub(need));
         }
     }
 
     /// Divides slot time that some query has used.
-    pub fn divide(&mut self, mut used: Duration) {
+    pub fn divide(&mut self, used: Duration) {
+        self.totals.used += used;
+        self.share_out(used);
+    }
+
+    fn share_out(&mut self, mut used: Duration) {
         // Redistribute each user's unused share among the other users.
         while !used.is_zero() && self.sharing > 0 {
             let part = std::mem::take(&mut used) / self.sharing;
             for user in self.users.iter_mut().filter(|user| user.sharers() > 0) {
-                used += user.spend(part, &mut self.accounts);
+                used += user.spend(part, self.totals, &mut self.accounts);
                 self.sharing -= u32::from(user.sharers() == 0);
             }
         }
@@ -166,7 +190,8 @@ impl Shares {
         let (need, overdue) =
             (account.need.whole().as_secs_f64(), (account.forgone + beyond).as_secs_f64());
         let aged = if overdue > 0.0 { need * need / (need + overdue) } else { need };
-        let least = aged * f64::from(user.open) / MOST_OVERTAKING;
+        let overtaking = MOST_OVERTAKING * OVERTAKING_WHEN_LATE.powf(account.lateness(self.totals));
+        let least = aged * f64::from(user.open) / overtaking;
         // To hold up a query that wants little more would gain the others next to nothing.
         let rest = account.need.wanted.as_secs_f64() / need.max(f64::MIN_POSITIVE);
         let seconds = owed.max(least) * rest.sqrt() * f64::from(self.sharing.max(1))
@@ -181,6 +206,16 @@ impl Need {
     }
 }
 
+impl Account {
+    /// What others have borrowed since it was due, over all the slot time that had passed until then.
+    fn lateness(&self, now: Totals) -> f64 {
+        let Some(due) = self.due_at.filter(|due| due.used > self.opened_at.used) else {
+            return 0.0;
+        };
+        (now.borrowed - due.borrowed).div_duration_f64(due.used - self.opened_at.used)
+    }
+}
+
 impl User {
     fn sharers(&self) -> u32 {
         self.unfinished.len() as u32 + self.overdue
@@ -190,6 +225,7 @@ impl User {
     fn spend(
         &mut self,
         mut slot_time: Duration,
+        now: Totals,
         accounts: &mut BTreeMap<QueryId, Account>,
     ) -> Duration {
         while let Some(&(finish, query)) = self.unfinished.first()
@@ -198,7 +234,10 @@ impl User {
             (self.clock, slot_time) = (finish, rest);
             self.unfinished.pop_first();
             match accounts.get_mut(&query).filter(|account| account.finish == Some(finish)) {
-                Some(account) if account.need.waits => self.overdue += 1,
+                Some(account) if account.need.waits => {
+                    self.overdue += 1;
+                    account.due_at = Some(now);
+                }
                 Some(account) => account.finish = None,
                 None => {}
             }
@@ -298,6 +337,18 @@ mod tests {
         let flood = (0..1000).map(|n| ("bob", n * 10, 10));
         let queries: Vec<_> = [("ann", 0, 1000)].into_iter().chain(flood).collect();
         assert!(serve(&queries)[0] <= 2020, "half of the slot would finish it at 2,000");
+    }
+
+    /// Under an even division, the others would fall behind by as much as the long query had had.
+    #[test]
+    fn run13_ever_new_users_with_short_queries_do_not_starve_a_long_one() {
+        for (long, short) in [(1000, 100), (200, 10), (100, 2)] {
+            let fair = long + long * long / short;
+            let users: Vec<_> = (0..4 * fair / short).map(|user| user.to_string()).collect();
+            let crowd = (0..).zip(&users).map(|(n, user)| (user.as_str(), n * short, short));
+            let ended = serve(&Vec::from_iter([("ann", 0, long)].into_iter().chain(crowd)))[0];
+            assert!(ended < 3 * fair, "it ended at {ended}, and its fair share at {fair}");
+        }
     }
 
     #[test]
