@@ -1,11 +1,14 @@
-# n18: at twice the capacity lookups wait a minute, and the coordinator grows to 256 sandboxes (open)
+# n18: under overload the coordinator grew to 256 sandboxes, and lookups waited behind them
 
-**Found by** a test of 600 users under load. A burst of 100 statements on one core starts 88 sandboxes.
+**Found by** a test of 600 users under load. A burst of 100 statements on one core started 88 sandboxes.
 
-**Cause.** A statement that finds no idle sandbox starts one, which takes the core from those that would have come free. A query is planned before it can be refused.
-Memory is bounded, but only by 256 sandboxes, about 4.8 GiB.
+**Cause.** A statement that found no idle sandbox started one, which took the core from those that would have come free.
 
-**Considered, and not built.** Fewer sandboxes for fewer cores would let slow listings and unread results shut everybody out. Permits that lapse after a while avoid that,
-but lapse all the sooner on a starved core, or else let one user delay all others. A gate must know which sandboxes are waiting for a core, and needs measuring under load.
+**Fix.** `sandbox/gate.rs` lets a statement start a sandbox only while fewer than two a core want one. The others wait for an idle one, users in turn. The watchdog reads from `/proc` which statements are
+blocked, or have had 0.1 s of processor time. Those do not count, so a slow listing, an unread result or a heavy statement shuts nobody out.
 
-**Test.** `test_n18_…` in `tests/bugs/test_overload.py`, which is expected to fail.
+**Not chosen.** Permits that lapse by the clock lapse all the sooner on a starved core. Permits for idle sandboxes too would bound the rate of statements that wait for a bucket.
+
+**Cost.** Each statement takes one more lock. A sudden crowd of blocked statements gets two new sandboxes a core in each 20 to 40 ms.
+
+**Tests.** `test_n18_…` in `tests/bugs/test_overload.py`, and `n18_…` in the gate.

@@ -32,10 +32,6 @@ def test_n17_open_queries_share_the_list_of_their_files(tmp_path):
         assert growth < 64 << 20, f"it grew with the files, by {growth >> 20} MiB"
 
 
-@known_issue(
-    "an overloaded coordinator starts up to 256 sandboxes, however few cores it has",
-    fails_with="too many sandboxes",
-)
 def test_n18_a_burst_of_statements_starts_few_sandboxes_on_one_core(tmp_path):
     with Cluster(tmp_path, [], 1, 1, "256MiB") as cluster, contextlib.ExitStack() as stack:
         clients = [stack.enter_context(cluster.connect(user=f"u{it}")) for it in range(100)]

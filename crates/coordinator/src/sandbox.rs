@@ -11,11 +11,13 @@
 //! | Its time                  | `SIGKILL`: from its session, or from the [`watchdog`]            |
 //! | All statements' memory    | The watchdog, which ends the largest of the user who has most    |
 //! | The number of processes   | A turn for each statement, of which one user can have an eighth  |
+//! | Those that want a core    | The [`gate`], at which statements wait for one to come free      |
 //!
 //! A process serves one statement at a time, and is used again only if that left it small.
 
 mod channel;
 mod confinement;
+mod gate;
 mod process;
 mod watchdog;
 
@@ -25,7 +27,7 @@ use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use nix::unistd::{Pid, gettid};
 use parking_lot::Mutex;
 use pivotwell_protocol::{Bytes, Error, Result};
 use pivotwell_sql::tables::remote::Sent;
@@ -34,6 +36,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::channel::{Channel, decode};
 pub use self::confinement::{STACK_BYTES, confined};
+use self::gate::{Admission, Gate};
 use self::process::Process;
 pub use self::process::{Death, SANDBOX_COMMAND};
 
@@ -51,6 +54,7 @@ pub struct Sandboxes {
     turns: Arc<Semaphore>,
     first_turns: Arc<Semaphore>,
     turns_by_user: Mutex<HashMap<String, Weak<Semaphore>>>,
+    gate: Arc<Gate>,
 }
 
 /// A statement that has or wants a process, as those who may end it see it.
@@ -69,6 +73,8 @@ pub struct Occupant {
 struct OccupantState {
     /// Set only while the process is this statement's, and so has not been waited for.
     process: Option<(Pid, Instant)>,
+    /// The coordinator's thread that answers the process.
+    thread: Option<Pid>,
     reason: Option<Error>,
     /// The watchdog's last look at its process.
     usage: Option<watchdog::Usage>,
@@ -77,6 +83,7 @@ struct OccupantState {
 /// The right to have one process.
 pub struct Turn {
     _permits: [OwnedSemaphorePermit; 2],
+    _admission: Admission,
 }
 
 /// A process, for one statement. Dropping it kills the process.
@@ -92,7 +99,9 @@ impl Sandboxes {
         let (idle, busy, turns_by_user) = Default::default();
         let [turns, first_turns] = [MOST_PROCESSES - KEPT_FOR_NEWCOMERS, KEPT_FOR_NEWCOMERS]
             .map(|it| Arc::new(Semaphore::new(it)));
-        let sandboxes = Arc::new(Self { memory, idle, busy, turns, first_turns, turns_by_user });
+        let gate = Gate::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+        let sandboxes =
+            Arc::new(Self { memory, idle, busy, turns, first_turns, turns_by_user, gate });
         sandboxes.idle.lock().push((Process::start(memory)?, Instant::now()));
         watchdog::start(Arc::downgrade(&sandboxes)).map(|()| sandboxes)
     }
@@ -106,7 +115,8 @@ impl Sandboxes {
             shared = self.turns.clone().acquire_owned() => shared,
             kept = self.first_turns.clone().acquire_owned(), if is_first => kept,
         };
-        Ok(Turn { _permits: [own, shared.map_err(Error::internal)?] })
+        let permits = [own, shared.map_err(Error::internal)?];
+        Ok(Turn { _admission: self.gate.pass(user).await?, _permits: permits })
     }
 
     fn turns_of(&self, user: &str) -> Arc<Semaphore> {
@@ -135,6 +145,7 @@ impl Sandboxes {
             return Err(reason);
         }
         (state.process, state.usage) = (Some((process.id(), Instant::now())), None);
+        state.thread = Some(gettid());
         drop(state);
         self.busy.lock().push(occupant.clone());
         Ok(Lease { sandboxes: self.clone(), occupant: occupant.clone(), process: Some(process) })

@@ -2,6 +2,7 @@
 //! statement that ends within a round is never looked at.
 
 use std::cmp::Reverse;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -10,13 +11,15 @@ use nix::libc;
 use nix::unistd::Pid;
 use pivotwell_protocol::{Bytes, Error, Result, SqlState};
 
+use super::gate::Census;
 use super::process::{Process, out_of_memory, too_complex};
 use super::{MOST_PROCESSES, MOST_PROCESSES_A_USER, Occupant, Sandboxes};
 
 const ROUND: Duration = Duration::from_millis(20);
-/// These two are of processor time, so that a busy machine or a slow listing costs nothing.
+/// These three are of processor time, so that a busy machine or a slow listing costs nothing.
 const LONGEST_PLANNING: Duration = Duration::from_secs(10);
 const HEAVY_AFTER: Duration = Duration::from_millis(500);
+const LINGERS_AFTER: Duration = Duration::from_millis(100);
 const HEAVY_NICENESS: i32 = 10;
 /// All statements together may have as much memory as this many of them.
 const FULL_STATEMENTS: u64 = 2;
@@ -34,8 +37,10 @@ const TICK: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy)]
 pub struct Usage {
-    /// The processor time that the process had used at the first look.
-    time_before: Duration,
+    /// The processor time that the process and its coordinator's thread had used at the first look.
+    times_before: [Duration; 2],
+    /// Neither of the two wants a core, or they have had one for long.
+    lingers: bool,
     memory: Bytes,
     age: Duration,
 }
@@ -47,7 +52,10 @@ pub fn start(sandboxes: Weak<Sandboxes>) -> Result<()> {
             let seen = busy.iter().filter_map(|it| Some((it, look_at(it)?))).collect_vec();
             share_memory(&seen, Bytes(sandboxes.memory.0.saturating_mul(FULL_STATEMENTS)));
             limit_long_queries(&seen);
-            tend_idle(&sandboxes);
+            let processes = sandboxes.idle.lock().len() + sandboxes.busy.lock().len();
+            let lingering = seen.iter().filter(|(_, usage)| usage.lingers).count();
+            let has_use_for_more = sandboxes.gate.observe(Census { processes, lingering });
+            tend_idle(&sandboxes, has_use_for_more);
             drop(sandboxes);
             std::thread::sleep(ROUND);
         }
@@ -63,10 +71,16 @@ pub fn is_small(process: Pid) -> bool {
 fn look_at(occupant: &Occupant) -> Option<Usage> {
     let mut state = occupant.state.lock();
     let (process, since) = state.process.filter(|(_, since)| since.elapsed() > ROUND)?;
-    let (time, memory) = (processor_time(process)?, private_memory(process)?);
-    let time_before = state.usage.map_or(time, |usage| usage.time_before);
-    let usage = *state.usage.insert(Usage { time_before, memory, age: since.elapsed() });
-    let (used, is_ended) = (time.saturating_sub(time_before), state.reason.is_some());
+    let own = PathBuf::from(format!("/proc/self/task/{}", state.thread?));
+    let times = [status(format!("/proc/{process}").as_ref())?.time, status(&own)?.time];
+    let times_before = state.usage.map_or(times, |usage| usage.times_before);
+    let [used, used_here] = [0, 1].map(|it| times[it].saturating_sub(times_before[it]));
+    let is_runnable = |thread: PathBuf| status(&thread).is_some_and(|it| it.is_runnable);
+    let lingers =
+        used + used_here > LINGERS_AFTER || !threads(process).chain([own]).any(is_runnable);
+    let (memory, age) = (private_memory(process)?, since.elapsed());
+    let usage = *state.usage.insert(Usage { times_before, lingers, memory, age });
+    let is_ended = state.reason.is_some();
     if used > HEAVY_AFTER && !occupant.heavy.is_cancelled() {
         lower_priority(process);
         occupant.heavy.cancel();
@@ -116,21 +130,39 @@ fn limit_long_queries(seen: &[(&Arc<Occupant>, Usage)]) {
 }
 
 /// Keeps one process ready, so that a statement seldom waits for one to start.
-fn tend_idle(sandboxes: &Sandboxes) {
+fn tend_idle(sandboxes: &Sandboxes, has_use_for_more: bool) {
     let mut idle = sandboxes.idle.lock();
     let is_stale = idle.len() > IDLE_KEPT && idle[0].1.elapsed() > LONGEST_IDLENESS;
     let (stale, is_empty) = (is_stale.then(|| idle.remove(0)), idle.is_empty());
     drop(idle);
     drop(stale);
-    if is_empty && let Ok(process) = Process::start(sandboxes.memory) {
+    if is_empty
+        && has_use_for_more
+        && let Ok(process) = Process::start(sandboxes.memory)
+    {
         sandboxes.idle.lock().insert(0, (process, Instant::now()));
     }
 }
 
-fn processor_time(process: Pid) -> Option<Duration> {
-    let status = std::fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
-    let user_and_system = status.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    Some(TICK * user_and_system.map(|ticks| ticks.parse::<u32>().ok()).sum::<Option<u32>>()?)
+struct Status {
+    is_runnable: bool,
+    /// On a processor.
+    time: Duration,
+}
+
+/// Of the process or thread that has this folder in `/proc`.
+fn status(folder: &Path) -> Option<Status> {
+    let status = std::fs::read_to_string(folder.join("stat")).ok()?;
+    let mut fields = status.rsplit_once(')')?.1.split_whitespace();
+    let is_runnable = fields.next()? == "R";
+    let user_and_system = fields.skip(10).take(2).map(|ticks| ticks.parse::<u32>().ok());
+    Some(Status { is_runnable, time: TICK * user_and_system.sum::<Option<u32>>()? })
+}
+
+/// Their folders in `/proc`.
+fn threads(process: Pid) -> impl Iterator<Item = PathBuf> {
+    let folders = std::fs::read_dir(format!("/proc/{process}/task"));
+    folders.into_iter().flatten().flatten().map(|folder| folder.path())
 }
 
 /// Without the program's code, which all processes share.
@@ -142,9 +174,7 @@ fn private_memory(process: Pid) -> Option<Bytes> {
 
 /// Linux keeps a priority for each thread.
 fn lower_priority(process: Pid) {
-    let threads =
-        std::fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
-    for thread in threads.filter_map(|it| it.file_name().to_str()?.parse().ok()) {
+    for thread in threads(process).filter_map(|it| it.file_name()?.to_str()?.parse().ok()) {
         // SAFETY: it takes only numbers.
         unsafe { libc::setpriority(libc::PRIO_PROCESS, thread, HEAVY_NICENESS) };
     }
