@@ -1,10 +1,10 @@
 """What lies beneath a NULL is never read, and no error tells of a row that a view hides."""
 
-import datetime
-
 import duckdb
+import numpy as np
 import psycopg
 import pyarrow as pa
+import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
@@ -162,22 +162,107 @@ def test_n10_nor_does_a_value_that_a_scan_refuses(
     assert below == above
 
 
-def test_n10_a_view_that_reads_no_checked_column_still_skips_rows(root, ada, tmp_path):
-    path, count = tmp_path / "pay.parquet", 100_000
-    rows = {"id": range(count), "team": ["open"] * count, "day": [datetime.date.min] * count}
-    pq.write_table(pa.table(rows), path)
+def test_n10_a_view_of_a_table_with_times_still_skips_rows(root, ada, tmp_path):
+    path, ids = tmp_path / "pay.parquet", np.arange(100_000, dtype="int32")
+    times = {"day": pa.array(ids, pa.date32()), "at": ids.astype("datetime64[ns]")}
+    pq.write_table(pa.table({"id": ids} | times), path, row_group_size=500)
     make_external(root, path)
-    grant_view(root, "ids", "SELECT id FROM outside WHERE team = 'open'")
-    assert outcome(ada, "SELECT id FROM ids WHERE id = 7") == [(7,)]
+    grant_view(root, "ids", "SELECT * FROM outside WHERE id <> 3")
+    assert outcome(ada, "SELECT id FROM ids WHERE id = 7 AND day > at") == [(7,)]
     [(query,)] = outcome(root, "SELECT max(query_id) FROM system.queries")
     steps = f"SELECT max(output_rows) FROM system.query_steps WHERE query_id = {query}"
     assert outcome(root, steps)[0][0] < 1000
 
 
+#: In each, `{}` is a pay that the reader guesses.
+GUESSES = [
+    "SELECT x FROM searched WHERE pay = {}",
+    "SELECT x FROM searched WHERE pay IN (100, {}) LIMIT 1",
+    "SELECT count(x) FROM searched JOIN (VALUES ({})) v(pay) USING (pay)",
+    "SELECT count(*) FROM searched WHERE pay = {} AND x IS NOT NULL",
+    """WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT pay FROM r, searched
+        WHERE pay = {} AND x::text <> '') SELECT * FROM r""",
+]
+
+
+def guessed(root, ada, view="SELECT * FROM outside WHERE team IN (SELECT team FROM shown)"):
+    """All outcomes of right and of wrong guesses."""
+    search(root, ada, view)
+    return {str(outcome(ada, sql.format(pay))) for sql in GUESSES for pay in (73519, 73520)}
+
+
 @pytest.mark.parametrize(
-    "item", ["repeat('*', x)", "array_repeat(1, x)", "lpad(team, x)", "range(x)"]
+    "odd",
+    [
+        "'infinity'::timestamp_ns",
+        "'-infinity'::timestamp_ns",
+        "'infinity'::timestamp_ms",
+        "'-infinity'::timestamp_ms",
+        "'infinity'::timestamptz",
+        "'-infinity'::date",
+        "['infinity'::date]",
+    ],
 )
-@pytest.mark.xfail(strict=False, reason="sec5: 53200 tells of a hidden row")
+def test_sec10_nor_does_an_infinity_in_any_unit(root, ada, tmp_path, odd):
+    rows = f"FROM (VALUES ('open', 100, NULL), ('board', 73519, {odd})) t(team, pay, x)"
+    duckdb.sql(f"COPY ({rows}) TO '{tmp_path}/pay.parquet' (PARTITION_BY pay)")
+    make_external(root, tmp_path / "pay.parquet")
+    assert guessed(root, ada) == {"0A000"}
+    assert outcome(ada, "SELECT pay FROM searched") == [(100,)]
+    masking = "SELECT pay, CASE WHEN team = 'open' THEN x END AS x FROM outside"
+    assert guessed(root, ada, masking) == {"0A000"}
+    assert "0A000" not in guessed(root, ada, "SELECT * FROM outside WHERE pay < 1000")
+
+
+@pytest.mark.parametrize(
+    "odd, kind, state",
+    [
+        (-1, pa.time64("us"), "22008"),
+        (86_400_001, pa.time32("ms"), "22008"),
+        (-(10**16), pa.timestamp("us", "UTC"), "0A000"),
+    ],
+)
+def test_sec10_nor_does_a_time_outside_the_day_or_the_calendar(
+    root, ada, tmp_path, odd, kind, state
+):
+    rows = {"team": ["open", "board"], "pay": [100, 73519], "x": pa.array([0, odd], kind)}
+    rows = pa.table(rows, metadata={"org.apache.spark.version": "2.4.8"})
+    pq.write_table(rows, tmp_path / "pay.parquet", row_group_size=1)
+    make_external(root, tmp_path / "pay.parquet")
+    assert guessed(root, ada) == {state}
+
+
+@pytest.mark.parametrize(
+    "item",
+    [
+        "repeat('*', x)",
+        "array_repeat(1, x)",
+        "lpad(team, x)",
+        "range(x)",
+        "repeat(x::text, 100000000)",
+    ],
+)
 def test_sec5_nor_does_a_value_that_would_be_too_large(root, ada, item):
     below, above = search_beside(root, ada, item, "int", "999999999")
     assert below == above
+
+
+@pytest.mark.parametrize(
+    "suffix, columns",
+    [("parquet", ""), ("parquet", "(id bigint, at timestamp, pay bigint)"), ("csv", "")],
+)
+def test_sec11_a_view_of_files_may_be_larger_than_the_disks(tmp_path, suffix, columns):
+    path, ids = tmp_path / f"pay.{suffix}", np.arange(200_000)
+    at, pay = np.random.default_rng(0).integers(0, 2**56, (2, len(ids)))
+    rows = pa.table({"id": ids, "at": pa.array(at, pa.timestamp("us")), "pay": pay})
+    (pyarrow.csv.write_csv if suffix == "csv" else pq.write_table)(rows, path)
+    with Cluster(tmp_path / "cluster", [tmp_path], **SMALL | {"disk": "4MiB"}) as cluster:
+        with cluster.connect() as first:
+            make_external(first, path, columns)
+            first.execute(f"""CREATE VIEW v AS
+                SELECT id, at, pay * n AS pay FROM outside, generate_series(1, 100) g(n)
+                WHERE id <> 3;
+                {SETUP}; GRANT SELECT ON v TO ada""")
+        with cluster.connect(user="ada", password="ada") as ada:
+            assert len(ada.execute("SELECT * FROM v WHERE id = 7").fetchall()) == 100
+            assert outcome(ada, "SELECT count(at), count(pay) FROM v") == [(19_999_900,) * 2]

@@ -6,9 +6,11 @@
 //! since they have a value for every row, and they are what skips files and finds keys.
 //!
 //! A view whose own expressions can fail on a hidden row gets none of them: see [`isolation`].
+//! If only its scans can, it gets them after an [`audit`].
 //!
 //! The barrier is an alias with a name that no statement can write.
 
+mod audit;
 pub(crate) mod isolation;
 
 use datafusion::arrow::datatypes::DataType;
@@ -18,7 +20,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
 use pivotwell_protocol::{Error, QueryId, SqlState};
 use pivotwell_visit::TreeNode;
 
-pub use self::isolation::ChecksValues;
+pub use self::audit::Auditor;
 use crate::algebra::{any_node, contains, mentions};
 use crate::functions::{as_cast, is_plain_numeric, numeric_type};
 use crate::typing::input_schema;

@@ -16,7 +16,7 @@ use datafusion::arrow::datatypes::{
 };
 use datafusion::common::{DataFusionError, Result};
 use datafusion::logical_expr::{
-    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 use pivotwell_protocol::{Bytes, Error, SqlState};
 
@@ -102,6 +102,8 @@ type Growth = fn(&[f64]) -> f64;
 /// What an element of a list is taken to weigh, besides the bytes of a string.
 const ELEMENT_BYTES: f64 = 16.0;
 
+const SHORT_TEXT: usize = 16;
+
 const SLICE: &str = "array_slice";
 
 fn growth(function: &str) -> Option<Growth> {
@@ -118,6 +120,25 @@ fn growth(function: &str) -> Option<Growth> {
         },
         _ => return None,
     })
+}
+
+/// Whether the values in a row can make this call's result many times as large as they are.
+pub(crate) fn can_outgrow_row(expr: &Expr) -> bool {
+    let Expr::ScalarFunction(call) = expr else { return false };
+    let is_short = |text: &Expr| {
+        text.as_literal().and_then(|it| it.try_as_str()?).is_some_and(|it| it.len() <= SHORT_TEXT)
+    };
+    let can_grow = match call.name() {
+        // These put a text in each of many places.
+        "replace" | "regexp_replace" => !call.args.iter().skip(2).take(1).all(is_short),
+        "array_text" => !call.args.iter().skip(1).all(is_short),
+        // Its pattern can give a width, or take one from an argument.
+        "format" => call.args.first().is_some_and(|pattern| {
+            pattern.as_literal().and_then(|it| it.try_as_str()?).is_none_or(|it| it.contains('*'))
+        }),
+        name => growth(name).is_some(),
+    };
+    can_grow && expr.any_column_refs()
 }
 
 /// `function`, made to check the size of its result first if it can outgrow its arguments.

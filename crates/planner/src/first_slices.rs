@@ -24,6 +24,7 @@ impl Planner {
         let has_joins = || self.plans.iter().any(|plan| !plan.joins().is_empty());
         if self.settings.sampling
             || self.is_opening()
+            || self.open_audit(&self.plans).is_some()
             || !self.plans.iter().any(waits)
             || !has_joins()
             || !refuted && !is_long()

@@ -51,7 +51,10 @@ impl Planner {
         let mut plans = take(&mut self.plans);
         self.shared_wanted.fill(None);
         if let Some((result, shared)) = plans.split_last_mut() {
-            self.prepare(result, Demand::of(&Columns::new()));
+            match self.open_audit(shared) {
+                Some(index) => self.shared_wanted[index] = Some(false),
+                None => drop(self.prepare(result, Demand::of(&Columns::new()))),
+            }
             for (index, plan) in shared.iter_mut().enumerate().rev() {
                 if let Some(held_back) = self.shared_wanted[index] {
                     let needed = &plan.columns();

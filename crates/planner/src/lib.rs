@@ -8,6 +8,7 @@
 //! The planner is pure. [`Planner`] is told of commits and counts, and answers with [`Command`]s.
 
 mod adapt;
+mod audit;
 mod checkpoint;
 mod cost;
 mod effort;

@@ -42,6 +42,8 @@ pub struct Planner {
     pub(crate) estimates: Estimates,
     /// The shared subplans, and last the result's.
     pub(crate) plans: Vec<Plan>,
+    /// The position of the [audit](crate::audit) among them.
+    pub(crate) audit: Option<usize>,
     /// The plans of version 1, in case the query has to start over.
     first_plans: Vec<Plan>,
     pub(crate) output: Vec<ColumnId>,
@@ -100,6 +102,7 @@ impl Planner {
             settings,
             estimates,
             plans,
+            audit: None,
             first_plans: Vec::new(),
             output: query.output,
             result: ExchangeId::default(),
@@ -122,6 +125,7 @@ impl Planner {
             next_join,
             next_broadcast: BroadcastId::default(),
         };
+        planner.add_audits(query.audits);
         planner.make_first_plan();
         planner
     }
@@ -229,7 +233,8 @@ impl Planner {
             if self.settings.file_statistics {
                 self.observe_listing();
             }
-            if self.settings.sampling {
+            // A sample would meet the rows that the reader chose, before the audit has passed.
+            if self.settings.sampling && self.audit.is_none() {
                 self.launch_samples();
             }
         }

@@ -26,8 +26,29 @@ pub struct Query {
     pub tables: Vec<Table>,
     /// Subplans that are computed once and read in several places. One may use those before it.
     pub shared: Vec<Relation>,
+    pub audits: Vec<Audit>,
     /// Set if the result's rows go into files, so that no client waits for them.
     pub filing: Option<Filing>,
+}
+
+/// A search for the values that a scan of the query would refuse, which yields no rows. Nothing else starts
+/// or ends before it has passed, so that whether the query fails does not depend on the rows that it skips.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Audit {
+    pub table: TableId,
+    pub fields: Vec<(usize, ColumnId)>,
+    pub filters: Vec<ExprId>,
+    pub columns: Vec<AuditedColumn>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AuditedColumn {
+    /// Its id in the query's own scan. Unless that is read, it is left out.
+    pub read_as: ColumnId,
+    /// A filter that reads the column, and passes no row.
+    pub never: ExprId,
+    /// Filters of which each refused value passes one, if there are such.
+    pub suspects: Option<Vec<ExprId>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

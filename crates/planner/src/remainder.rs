@@ -96,7 +96,7 @@ impl Planner {
     /// Stops and drops the shared subplans whose readers have all been pruned.
     fn drop_unread(&mut self, plans: &mut [Plan]) {
         let Some((result, shared @ [_, ..])) = plans.split_last_mut() else { return };
-        let mut awaited = BTreeSet::new();
+        let mut awaited = BTreeSet::from_iter(self.audit);
         add_awaited(result, &mut awaited);
         for (index, plan) in shared.iter_mut().enumerate().rev() {
             if awaited.contains(&index) {
@@ -115,6 +115,11 @@ impl Planner {
         marking: &BTreeSet<ExchangeId>,
     ) -> bool {
         let settled = match plan {
+            Plan::Filling(it)
+                if it.exchange == self.result && self.open_audit(shared).is_some() =>
+            {
+                return false;
+            }
             Plan::Filling(filling) => {
                 let exchange = self.estimates.exchange_mut(filling.exchange);
                 let is_complete = filling.input.as_ref().is_none_or(Plan::is_empty);

@@ -55,6 +55,7 @@ fn star(tables: &[Declared]) -> Query {
         root = Relation::Join { kind: JoinType::Inner, left, right, keys, residual: Vec::new() };
     }
     Query {
+        audits: Vec::new(),
         filing: None,
         root,
         output: references,

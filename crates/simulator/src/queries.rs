@@ -53,6 +53,7 @@ impl<'a> Builder<'a> {
     pub fn new(weight: u64, random: &'a mut Random) -> Self {
         let root = Relation::Union { inputs: Vec::new(), columns: Vec::new() };
         let query = Query {
+            audits: Vec::new(),
             filing: None,
             root,
             output: Vec::new(),

@@ -8,6 +8,7 @@
 //!   coerced to that. Where the physical expression yields another, it is cast.
 
 mod aggregate;
+mod audit;
 mod barrier;
 mod definitions;
 mod join;
@@ -41,7 +42,7 @@ use datafusion::logical_expr::{
 use itertools::{Itertools, izip};
 use pivotwell_dialect::barrier::{conceal_for, hidden_view, leaks_if_reordered, outline};
 use pivotwell_dialect::{defer_errors, is_round_number, to_error};
-use pivotwell_planner::query::{Filing, Query, Relation};
+use pivotwell_planner::query::{Audit, Filing, Query, Relation};
 use pivotwell_protocol::{ColumnId, Rows, TableId, Target, Value};
 use pivotwell_visit::TreeNode;
 
@@ -84,9 +85,10 @@ pub async fn lower(
 ) -> pivotwell_protocol::Result<Lowered> {
     let lowered = async {
         let safe = defer_errors(plan.clone(), false)?;
+        let audits = audit::scans_of(&safe)?;
         let (read, listed) =
-            tokio::try_join!(snapshot::take_all(&safe, state), listings::take_all(&safe))?;
-        Lowering::new(plan, &safe, state, read, listed)?.finish(&safe, plan.schema())
+            tokio::try_join!(snapshot::take_all(&safe, state), listings::take_all(&safe, &audits))?;
+        Lowering::new(plan, &safe, state, read, listed, audits)?.finish(&safe, plan.schema())
     };
     lowered.await.map_err(|error| conceal_for(plan, to_error(error)))
 }
@@ -96,6 +98,8 @@ struct Lowering {
     outline: Option<String>,
     snapshots: snapshot::Snapshots,
     listings: listings::Listings,
+    audit_scans: audit::AuditScans,
+    audits: Vec<Audit>,
     names: scan::Names,
     pinned_tables: HashMap<String, TableId>,
     counted: Vec<(Arc<pivotwell_catalog::Table>, Rows)>,
@@ -132,6 +136,7 @@ impl Lowering {
         state: &SessionState,
         snapshots: snapshot::Snapshots,
         listings: listings::Listings,
+        audit_scans: audit::AuditScans,
     ) -> Result<Self> {
         let (mut definitions, outline) = (Definitions::new(state.task_ctx()), outline(optimized));
         definitions.hides_rows = outline.is_some();
@@ -141,6 +146,8 @@ impl Lowering {
             outline,
             snapshots,
             listings,
+            audit_scans,
+            audits: Vec::new(),
             names: scan::Names::of(plan)?,
             pinned_tables: HashMap::new(),
             counted: Vec::new(),
@@ -157,8 +164,8 @@ impl Lowering {
         let fields = result.fields().iter();
         let fields = fields.map(|field| field.as_ref().clone().with_nullable(true));
         let schema = SchemaRef::new(arrow::datatypes::Schema::new(fields.collect_vec()));
-        let shared = self.sharing.into_relations();
-        let query = Query { root, output, columns, exprs, tables, shared, filing: None };
+        let (shared, audits) = (self.sharing.into_relations(), self.audits);
+        let query = Query { root, output, columns, exprs, tables, shared, audits, filing: None };
         Ok(Lowered { query, program, schema, counted: self.counted, outline: self.outline })
     }
 

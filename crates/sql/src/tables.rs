@@ -26,6 +26,7 @@ mod managed;
 mod namespace;
 mod options;
 mod pinned;
+mod refusals;
 pub mod remote;
 mod schema;
 mod search;
@@ -66,6 +67,7 @@ pub use listing::{Pruned, Selection};
 use namespace::{Namespace, Schemas};
 pub use options::{Options, extension};
 pub use pinned::PinnedTable;
+pub(crate) use refusals::Refusals;
 use search::Search;
 pub use stored::{FileCounts, StoredFiles, file_schema, grown};
 

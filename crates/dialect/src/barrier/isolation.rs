@@ -5,8 +5,6 @@
 //! or past a volatile call. If the reader's conditions, join keys or limit chose the rows that such an
 //! expression meets, the presence of the error would let the reader search for the values of that row.
 //!
-//! A scan fails in the same way, on a value in a file that its column does not allow.
-//!
 //! So such a view is [computed once](crate::with), whole, and the reader's query reads the stored rows.
 //! It then fails for every query that reads it, or for none.
 
@@ -15,13 +13,14 @@ use std::collections::HashSet;
 use datafusion::common::tree_node::TreeNodeRecursion::{Continue, Stop};
 use datafusion::common::{Column, Result};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{LogicalPlan, TableScan};
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use pivotwell_visit::PlanWalks;
 
-use super::hidden_view;
+use super::{Auditor, hidden_view};
 use crate::algebra::{any_node, map_inputs, mentions};
 use crate::deferral::defer_in_view;
 use crate::effects::can_ever_fail;
+use crate::size::can_outgrow_row;
 use crate::typing::{input_schema, keep_order_past_mark};
 use crate::with::{computed_once, draws, marked};
 
@@ -33,11 +32,6 @@ pub fn is_isolated(plan: &LogicalPlan) -> bool {
     computed_once(plan).is_some_and(|name| name.starts_with(ISOLATED))
 }
 
-/// Says whether a scan can fail on a value of the column with this name. A state whose tables have such
-/// columns carries it as an extension.
-#[derive(Clone, Copy)]
-pub struct ChecksValues(pub fn(&TableScan, &str) -> bool);
-
 /// Also returns the columns of barriers whose values can be errors. `finish` optimizes a view alone.
 pub fn isolate_views(
     plan: LogicalPlan,
@@ -47,15 +41,14 @@ pub fn isolate_views(
     if !super::has_barrier(&plan) {
         return Ok((plan, HashSet::new()));
     }
-    let checks_values = state.config().get_extension().map_or(ChecksValues(|_, _| false), |it| *it);
-    let mut isolation =
-        Isolation { finish, checks_values, isolated: vec![], fallible: HashSet::new() };
+    let auditor = state.config().get_extension().map_or(Auditor(|_, _| None), |it| *it);
+    let mut isolation = Isolation { finish, auditor, isolated: vec![], fallible: HashSet::new() };
     Ok((isolation.node(plan)?, isolation.fallible))
 }
 
 struct Isolation<'a> {
     finish: &'a dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
-    checks_values: ChecksValues,
+    auditor: Auditor,
     /// The position of each is in the name of its mark.
     isolated: Vec<LogicalPlan>,
     fallible: HashSet<Column>,
@@ -67,35 +60,25 @@ impl Isolation<'_> {
         if hidden_view(&plan).is_none() {
             return map_inputs(plan, |input| self.node(input));
         }
-        let can_fail = |node: &LogicalPlan| {
-            has_fallible_expression(node) || self.reads_checked_column(node, &plan)
+        let needs_audit =
+            any_node(&plan, |node| self.auditor.has_use_for(node)) && any_node(&plan, hides_values);
+        let in_place = |plan| match needs_audit {
+            true => self.auditor.mark_scans(plan, self.finish),
+            false => Ok(plan),
         };
         if !any_node(&plan, can_fail) {
-            return Ok(plan);
+            return in_place(plan);
         }
         let alone = (self.finish)(plan.clone())?;
         let [view] = alone.inputs()[..] else { return Ok(plan) };
         let (deferred, fallible) = defer_in_view(view.clone())?;
-        let can_leak = fails_on_unshown_rows(&deferred, &can_fail);
+        let can_leak = fails_on_unshown_rows(&deferred);
         let names = plan.schema().columns();
         self.fallible.extend(fallible.into_iter().map(|at| names[at].clone()));
         match can_leak {
             true => map_inputs(plan, |view| self.isolate(view)),
-            false => Ok(plan),
+            false => in_place(plan),
         }
-    }
-
-    /// A scan still has all of its table's columns. It reads at most those whose names the `view` uses.
-    fn reads_checked_column(&self, node: &LogicalPlan, view: &LogicalPlan) -> bool {
-        let LogicalPlan::TableScan(scan) = node else { return false };
-        let is_used = |name: &str| {
-            view.schema().has_column_with_unqualified_name(name)
-                || any_node(view, |it| {
-                    mentions(it, |part| part.try_as_col().is_some_and(|it| it.name == name))
-                })
-        };
-        let mut names = scan.projected_schema.fields().iter().map(|field| field.name());
-        names.any(|name| (self.checks_values.0)(scan, name) && is_used(name))
     }
 
     /// Copies of one view share a result, unless each must draw its own random values.
@@ -111,24 +94,33 @@ impl Isolation<'_> {
 
 /// Whether an error can be raised at or below a node that drops rows.
 #[recursive::recursive]
-fn fails_on_unshown_rows(plan: &LogicalPlan, can_fail: &dyn Fn(&LogicalPlan) -> bool) -> bool {
-    let keeps_all_rows = match plan {
+fn fails_on_unshown_rows(plan: &LogicalPlan) -> bool {
+    match keeps_all_rows(plan) {
+        true => plan.inputs().into_iter().any(fails_on_unshown_rows),
+        false => any_node(plan, can_fail),
+    }
+}
+
+fn keeps_all_rows(node: &LogicalPlan) -> bool {
+    match node {
         LogicalPlan::TableScan(scan) => scan.filters.is_empty(),
         LogicalPlan::Sort(sort) => sort.fetch.is_none(),
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => true,
         LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) => true,
         _ => false,
-    };
-    match keeps_all_rows {
-        true => plan.inputs().into_iter().any(|input| fails_on_unshown_rows(input, can_fail)),
-        false => any_node(plan, can_fail),
     }
 }
 
-fn has_fallible_expression(node: &LogicalPlan) -> bool {
+/// Whether it drops rows, or may mask a value of those that it keeps.
+fn hides_values(node: &LogicalPlan) -> bool {
+    !keeps_all_rows(node) || mentions(node, |part| matches!(part, Expr::Case(_)))
+}
+
+fn can_fail(node: &LogicalPlan) -> bool {
     let Ok(input) = input_schema(node) else { return true };
     let search = node.apply_expressions_dyn(&mut |it| {
         Ok(if can_ever_fail(it, &input) { Stop } else { Continue })
     });
-    !matches!(search, Ok(Continue))
+    // No attempt defers the error of a value that is too large.
+    !matches!(search, Ok(Continue)) || mentions(node, can_outgrow_row)
 }

@@ -5,14 +5,28 @@
 //! Other writers may mean a far date, so only in a stored table are they taken for infinite.
 //! fastparquet writes a length of time as a time of day, which may then lie outside the day.
 
+use std::ops::Range;
+
 use arrow::array::{Array, ArrayData, ArrayRef};
 use arrow::datatypes::{ArrowNativeType, DataType, TimeUnit};
 use pivotwell_protocol::{Error, SqlState};
 
 use super::files::OpenFile;
-use super::julian::in_a_day;
+use super::julian::{FIRST_DAY_OF_STANDARD_ZONES, in_a_day};
 use crate::footer::is_written_by;
 use pivotwell_operators::kernels::micros_a_tick;
+
+/// The values of a date or a time, in its own unit, that a scan accepts from any writer.
+pub fn never_refused(data_type: &DataType) -> Option<Range<i64>> {
+    Some(match *data_type {
+        DataType::Date32 => (1 - i32::MAX).into()..i32::MAX.into(),
+        DataType::Time32(unit) | DataType::Time64(unit) => 0..in_a_day(unit) + 1,
+        DataType::Timestamp(unit, _) => {
+            FIRST_DAY_OF_STANDARD_ZONES * in_a_day(unit)..i64::MAX / micros_a_tick(data_type)
+        }
+        _ => return None,
+    })
+}
 
 /// The `values` of a column that is `wanted` in some type may be in their stored form.
 pub(super) fn refuse(

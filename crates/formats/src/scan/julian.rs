@@ -18,7 +18,7 @@ use crate::footer::{is_written_by, note};
 
 /// 1582-10-15 and 1900-01-01, in days since 1970.
 const FIRST_GREGORIAN_DAY: i64 = -141_427;
-const FIRST_DAY_OF_STANDARD_ZONES: i64 = -25_567;
+pub(super) const FIRST_DAY_OF_STANDARD_ZONES: i64 = -25_567;
 
 /// How the values of one leaf of a file's schema were written.
 #[derive(Clone, PartialEq)]

@@ -164,6 +164,7 @@ fn counted_star(tables: &[(&[ListedFile], f64)]) -> Query {
         exprs: Vec::new(),
         tables: listed,
         shared: Vec::new(),
+        audits: Vec::new(),
         filing: None,
     }
 }

@@ -11,16 +11,19 @@ use pivotwell_dialect::split_sample;
 use pivotwell_visit::TreeNode;
 
 use super::address;
+use super::audit::AuditScans;
 use crate::tables::{PinnedTable, Selection};
 
 /// By the address of the scan.
 pub(super) type Listings = HashMap<usize, Selection>;
 
-pub(super) async fn take_all(plan: &LogicalPlan) -> Result<Listings> {
+pub(super) async fn take_all(plan: &LogicalPlan, audits: &AuditScans) -> Result<Listings> {
     let mut scans = Vec::new();
     plan.apply(|node| {
         if let LogicalPlan::TableScan(scan) = node {
-            scans.push((scan, source_as_provider(&scan.source)?));
+            for scan in [scan].into_iter().chain(audits.get(&address(scan)).map(AsRef::as_ref)) {
+                scans.push((scan, source_as_provider(&scan.source)?));
+            }
         }
         Ok(TreeNodeRecursion::Continue)
     })?;

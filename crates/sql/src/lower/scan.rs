@@ -79,7 +79,7 @@ impl Lowering {
         self.inline(scan.table_name.table(), snapshot, &scan.projected_schema)
     }
 
-    fn pinned(&mut self, scan: &TableScan, pinned: &PinnedTable) -> Result<Node> {
+    pub(super) fn pinned(&mut self, scan: &TableScan, pinned: &PinnedTable) -> Result<Node> {
         let (schema, statistics) = (scan.source.schema(), pinned.catalog_statistics());
         let projected = projected(scan);
         let (sample, filters) = pivotwell_dialect::split_sample(&scan.filters)?;
@@ -130,6 +130,7 @@ impl Lowering {
             selectivity *= self.definitions.exprs[filter.index()].selectivity;
             filters.insert(0, filter);
         }
+        self.audit(scan, pinned, &fields)?;
         Ok(Node {
             relation: Relation::Scan { table, fields, filters, selectivity },
             columns: projected.iter().map(|position| ids[position]).collect(),

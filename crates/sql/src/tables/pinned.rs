@@ -2,30 +2,35 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::{Result, not_impl_err};
-use datafusion::datasource::source_as_provider;
+use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::try_join_all;
 use pivotwell_catalog::{Statistics, Table};
-use pivotwell_dialect::barrier::ChecksValues;
+use pivotwell_dialect::barrier::Auditor;
 use pivotwell_formats::scan::{PARTITION, Rules};
 use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::Format;
 
 use super::iceberg::Snapshot;
 use super::listing::{self, Columns, Lister, Selection};
+use super::refusals::Refusals;
 use super::remote::RemoteFiles;
 use super::schema::DECLARED;
 use pivotwell_executor::program;
 
-pub(super) const CHECKS_VALUES: ChecksValues = ChecksValues(|scan, column| {
-    let provider = source_as_provider(&scan.source).ok();
-    let table = provider.as_ref().and_then(|it| it.downcast_ref::<PinnedTable>());
-    table.is_some_and(|table| table.checks_values(column))
+pub(super) const AUDITOR: Auditor = Auditor(|scan, filters| {
+    let provider = source_as_provider(&scan.source).ok()?;
+    let PinnedTable { table, files, .. } = provider.downcast_ref()?;
+    let refusals = |field| Refusals::of(&table.definition, field, Expr::default());
+    let mut fields = table.definition.schema.fields().iter();
+    fields.find(|&field| !matches!(refusals(field), Refusals::None))?;
+    let (table, files) = (table.clone(), files.clone());
+    Some(provider_as_source(Arc::new(PinnedTable { table, files, audit_filters: Some(filters) })))
 });
 
 /// It is lowered to a scan on the workers, and never executed by DataFusion. Nor is DataFusion told
@@ -33,7 +38,8 @@ pub(super) const CHECKS_VALUES: ChecksValues = ChecksValues(|scan, column| {
 #[derive(Debug)]
 pub struct PinnedTable {
     table: Arc<Table>,
-    files: Files,
+    files: Arc<Files>,
+    audit_filters: Option<Vec<Expr>>,
 }
 
 #[derive(Debug)]
@@ -47,31 +53,35 @@ enum Files {
 impl PinnedTable {
     pub fn new(table: Arc<Table>, files: Vec<ListedFile>) -> Self {
         let files = Files::Known(Selection { files: Arc::new(files), ..Selection::default() });
-        Self { table, files }
+        Self::of(table, files)
+    }
+
+    fn of(table: Arc<Table>, files: Files) -> Self {
+        Self { table, files: Arc::new(files), audit_filters: None }
     }
 
     pub(super) fn in_folder(table: Arc<Table>, lister: Lister) -> Self {
-        Self { table, files: Files::InFolder(lister) }
+        Self::of(table, Files::InFolder(lister))
     }
 
     pub(super) fn in_snapshot(table: Arc<Table>, snapshot: Snapshot, lister: Lister) -> Self {
-        Self { table, files: Files::InSnapshot(snapshot, lister) }
+        Self::of(table, Files::InSnapshot(snapshot, lister))
     }
 
     pub(super) fn remote(table: Arc<Table>, files: RemoteFiles) -> Self {
-        Self { table, files: Files::Remote(files) }
+        Self::of(table, Files::Remote(files))
     }
 
     /// Its files, if they were fixed when it was pinned.
     pub(super) fn known_files(&self) -> Option<&Selection> {
-        if let Files::Known(all) = &self.files { Some(all) } else { None }
+        if let Files::Known(all) = &*self.files { Some(all) } else { None }
     }
 
     /// [`Self::select`], for all of a query's tables at once.
     pub async fn select_all(
         tables: &[(&Self, &[&[Expr]])],
     ) -> pivotwell_protocol::Result<Vec<Vec<Selection>>> {
-        let remote = tables.iter().map(|(table, scans)| match &table.files {
+        let remote = tables.iter().map(|(table, scans)| match &*table.files {
             Files::Remote(files) => Some((files, *scans)),
             _ => None,
         });
@@ -100,32 +110,21 @@ impl PinnedTable {
 
     /// Those of an Iceberg table.
     pub(super) fn columns_with_ids(&self) -> pivotwell_protocol::Result<Option<SchemaRef>> {
-        let Files::InSnapshot(snapshot, _) = &self.files else { return Ok(None) };
+        let Files::InSnapshot(snapshot, _) = &*self.files else { return Ok(None) };
         snapshot.columns_with_ids().map(Some)
     }
 
     /// Whether each of its columns is the one of the same name in its files.
     pub fn binds_by_name(&self) -> bool {
-        if let Files::Remote(files) = &self.files {
+        if let Files::Remote(files) = &*self.files {
             return files.binds_by_name;
         }
-        !matches!(self.files, Files::InSnapshot(..))
+        !matches!(*self.files, Files::InSnapshot(..))
     }
 
-    /// Whether an undamaged file can have a value that a scan of this column refuses: one that its declared
-    /// type or its rules do not allow, any field of CSV, an infinite date, a time outside the day, or
-    /// another than its partition's.
-    fn checks_values(&self, column: &str) -> bool {
-        let definition = &self.table.definition;
-        let is_checked = |it: &Field| Rules::of(it).is_required || holds_times(it.data_type());
-        !definition.is_stored()
-            && (definition.declared
-                || match &definition.format {
-                    Format::Csv(_) => true,
-                    Format::Parquet { partitions } => partitions.iter().any(|it| it == column),
-                    Format::Iceberg(_) => false,
-                }
-                || definition.schema.field_with_name(column).is_ok_and(is_checked))
+    /// If its scan is audited: the filters that the view gives it, whatever the reader asks.
+    pub fn audit_filters(&self) -> Option<&[Expr]> {
+        self.audit_filters.as_deref()
     }
 
     /// The files for each of a query's scans, of which `scans` has the filters.
@@ -134,7 +133,7 @@ impl PinnedTable {
         scans: &[&[Expr]],
         columns: Columns,
     ) -> pivotwell_protocol::Result<Vec<Selection>> {
-        let selections = match &self.files {
+        let selections = match &*self.files {
             Files::Known(all) => Ok(vec![all.clone(); scans.len()]),
             Files::Remote(files) => return Ok(RemoteFiles::select_all(&[(files, scans)])?.concat()),
             Files::InFolder(lister) => lister.select(&self.table, scans, columns).await,
@@ -151,7 +150,7 @@ impl PinnedTable {
 
     /// What a worker needs to know of it.
     pub fn for_program(&self) -> pivotwell_protocol::Result<program::Table> {
-        if let Files::Remote(files) = &self.files {
+        if let Files::Remote(files) = &*self.files {
             return files.for_program.clone();
         }
         let definition = &self.table.definition;
@@ -163,7 +162,7 @@ impl PinnedTable {
             Format::Parquet { partitions } => &partitions[..],
             Format::Iceberg(_) => &[],
         };
-        let schema = match &self.files {
+        let schema = match &*self.files {
             Files::InSnapshot(snapshot, _) => snapshot.columns_with_ids()?,
             _ if !definition.declared && partitions.is_empty() => Arc::clone(&definition.schema),
             _ => {
@@ -179,14 +178,6 @@ impl PinnedTable {
             }
         };
         Ok(program::Table::Parquet { name: definition.name.clone(), schema })
-    }
-}
-
-fn holds_times(data_type: &DataType) -> bool {
-    match data_type {
-        DataType::List(part) | DataType::Map(part, _) => holds_times(part.data_type()),
-        DataType::Struct(fields) => fields.iter().any(|field| holds_times(field.data_type())),
-        other => other.is_temporal(),
     }
 }
 

@@ -295,7 +295,7 @@ impl RemoteTables {
         databases.register_catalog(CATALOG.into(), Arc::new(database));
         let mut state = self.0.base.clone();
         keys.make_known(&mut state);
-        state.config_mut().set_extension(Arc::new(super::pinned::CHECKS_VALUES));
+        state.config_mut().set_extension(Arc::new(super::pinned::AUDITOR));
         state.register_catalog_list(Arc::new(databases));
         Ok(state)
     }
