@@ -62,6 +62,18 @@ def test_led1_password_null_ends_the_open_sessions(cluster):
         log_in(cluster, "ada", "again")
 
 
+@pytest.mark.parametrize("between", ["", "COMMIT;"])
+def test_sec12_so_it_does_if_a_new_password_follows_at_once(cluster, between):
+    root, reader = log_in(cluster, "root"), log_in(cluster, "ada")
+    for password in "fresh", "fresher":
+        root.execute(
+            f"ALTER USER ada PASSWORD NULL; {between} ALTER USER ada PASSWORD '{password}'"
+        )
+        assert state_of(reader, "SELECT 1") in ["28000", "no connection"]
+        reader = log_in(cluster, "ada", password)
+        assert state_of(reader, "SELECT * FROM system.workers") is None
+
+
 def test_led1_a_session_cannot_take_back_a_password_that_was_replaced(cluster):
     thief, accomplice = log_in(cluster, "ada"), log_in(cluster, "ada")
     accomplice.execute("BEGIN; ALTER USER ada PASSWORD 'stolen'")

@@ -4,9 +4,10 @@
 //! only what checks one. An id is never used again, and a grant goes with its user or its table.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
 
-use pivotwell_protocol::{Error, Identity, Result, SqlState};
+use pivotwell_protocol::{Credential, Error, Identity, Result, SqlState};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::contents::Edit;
@@ -18,6 +19,7 @@ pub const PUBLIC: &str = "public";
 const PUBLIC_ID: i64 = 0;
 /// One more ends all of the user's tokens.
 const MOST_ENDED_TOKENS: usize = 256;
+const SECRET_BYTES: usize = 32;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct User {
@@ -26,6 +28,8 @@ pub struct User {
     /// Without one, they are locked out.
     #[serde(serialize_with = "without_its_text")]
     pub verifier: Option<String>,
+    /// Each ends the sessions from before it, also if a new password follows at once.
+    lock_outs: u64,
     pub admin: bool,
     /// Every table, also those made later.
     pub reads_all: bool,
@@ -104,7 +108,7 @@ pub enum UserChange {
 #[derive(Clone)]
 pub struct Author {
     pub identity: Identity,
-    /// Of the password that the session has logged in with, or has set since.
+    /// Of the password that the session has set since its login, if it has.
     pub verifier: Option<String>,
 }
 
@@ -112,13 +116,15 @@ impl Author {
     /// Fails unless they may make `edits`, given the `users` that have committed by now.
     pub(crate) fn check(&self, users: &Users, edits: &[Edit]) -> Result<()> {
         let now = users.current(&self.identity)?;
+        let known = self.verifier.as_ref().map(|it| fingerprint(Some(it)));
+        let known = known.unwrap_or(self.identity.credential.verifier);
         for edit in edits.iter().filter(|it| !it.is_premise()) {
             let own = edit.password_change_of(&now.name).filter(|_| now.account.is_some());
             if own.is_none_or(|it| it.admin.is_some()) {
                 now.require_admin("commit this change")?;
             }
             if own.is_some()
-                && users.named(&now.name).is_some_and(|it| it.verifier != self.verifier)
+                && users.named(&now.name).is_some_and(|it| it.credential().verifier != known)
             {
                 let message =
                     "permission denied: the password has changed since this session began";
@@ -140,7 +146,22 @@ impl Edit {
 
 impl User {
     pub fn identity(&self) -> Identity {
-        Identity { name: self.name.clone(), admin: self.admin, account: Some(self.id) }
+        let (name, credential) = (self.name.clone(), self.credential());
+        Identity { name, admin: self.admin, account: Some(self.id), credential }
+    }
+
+    pub fn credential(&self) -> Credential {
+        Credential {
+            lock_outs: self.lock_outs,
+            verifier: fingerprint(self.verifier.as_ref()),
+            token_key: fingerprint(&self.token_key),
+        }
+    }
+
+    /// The column `token_key`: the key, and then the count of lock-outs if there have been any.
+    fn stored_key(&self) -> Vec<u8> {
+        let count = (self.lock_outs > 0).then(|| self.lock_outs.to_le_bytes());
+        self.token_key.iter().copied().chain(count.into_iter().flatten()).collect()
     }
 
     fn end_token(&mut self, id: &str, oldest_valid: &str) {
@@ -165,9 +186,12 @@ impl Users {
         let all = "SELECT id, name, verifier, admin, reads_all, token_key, ended_tokens FROM users";
         let users = db.map(all, &[], |row| {
             let (id, name, verifier) = (row.get(0)?, row.get(1)?, row.get(2)?);
-            let (admin, reads_all, token_key) = (row.get(3)?, row.get(4)?, row.get(5)?);
+            let (admin, reads_all) = (row.get(3)?, row.get(4)?);
+            let mut token_key: Vec<u8> = row.get(5)?;
+            let count = token_key.split_off(SECRET_BYTES.min(token_key.len()));
+            let lock_outs = count.try_into().map_or(0, u64::from_le_bytes);
             let ended_tokens = row.get::<String>(6)?.split_whitespace().map(Into::into).collect();
-            Ok(User { id, name, verifier, admin, reads_all, token_key, ended_tokens })
+            Ok(User { id, name, verifier, lock_outs, admin, reads_all, token_key, ended_tokens })
         })?;
         let all = "SELECT relation, user_id FROM grants";
         let grants = db.map(all, &[], |row| Ok((row.get(0)?, row.get(1)?)))?;
@@ -213,7 +237,9 @@ impl Users {
     pub fn current(&self, earlier: &Identity) -> Result<Identity> {
         let Some(id) = earlier.account else { return Ok(earlier.clone()) };
         let fate = match self.named(&earlier.name).filter(|user| user.id == id) {
-            Some(user) if user.verifier.is_some() => return Ok(user.identity()),
+            Some(it) if it.verifier.is_some() && it.lock_outs <= earlier.credential.lock_outs => {
+                return Ok(Identity { admin: it.admin, ..earlier.clone() });
+            }
             Some(_) => "locked out",
             None => "dropped",
         };
@@ -321,6 +347,7 @@ impl Users {
             id: self.version as i64,
             name: name.into(),
             verifier: None,
+            lock_outs: 0,
             admin: false,
             reads_all: false,
             token_key: secret(),
@@ -337,6 +364,7 @@ impl Users {
         let user = self.existing(name)?;
         if let Some(verifier) = verifier {
             user.verifier = verifier.clone();
+            user.lock_outs += u64::from(verifier.is_none());
             user.end_all_tokens();
         }
         user.admin = admin.unwrap_or(user.admin);
@@ -413,7 +441,7 @@ pub(crate) fn save(db: &Transaction, before: &Users, after: &Users) -> Result<()
         "INSERT INTO users VALUES ($1, $2, $3, $4, $5, $6, $7)",
         new.map(|it| {
             let ended = Vec::from_iter(it.ended_tokens.iter().cloned()).join(" ");
-            values![it.id, it.name, it.verifier, it.admin, it.reads_all, it.token_key, ended]
+            values![it.id, it.name, it.verifier, it.admin, it.reads_all, it.stored_key(), ended]
         }),
     )?;
     for (sql, from, without) in [
@@ -449,8 +477,12 @@ fn undefined(name: &str) -> Error {
     Error::new(SqlState::UNDEFINED_OBJECT, format!("user \"{name}\" does not exist"))
 }
 
+fn fingerprint(secret: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(secret)
+}
+
 fn secret() -> Vec<u8> {
-    rand::random::<[u8; 32]>().into()
+    rand::random::<[u8; SECRET_BYTES]>().into()
 }
 
 #[cfg(test)]

@@ -48,8 +48,6 @@ pub struct Login {
 /// What a session's login was judged by. It may have been a catalog that was old.
 pub struct Admission {
     recoveries: u64,
-    /// It changes with the password. `None` for one who has no account.
-    token_key: Option<Vec<u8>>,
     /// See [`Author::verifier`].
     verifier: Option<String>,
 }
@@ -204,11 +202,8 @@ impl Logins {
     }
 
     /// For someone who has just been let in.
-    pub fn admission(&self, identity: &Identity) -> Admission {
-        let users = self.latest();
-        let token_key = users.as_ref().and_then(|users| token_key_of(identity, users));
-        let verifier = users.and_then(|users| users.named(&identity.name)?.verifier.clone());
-        Admission { recoveries: self.catalog.recoveries(), token_key, verifier }
+    pub fn admission(&self) -> Admission {
+        Admission { recoveries: self.catalog.recoveries(), verifier: None }
     }
 
     /// Fails if the catalog has been recovered since, and would not have let them in.
@@ -218,8 +213,10 @@ impl Logins {
             return Ok(());
         }
         let users = self.users().await?;
-        let now = token_key_of(identity, &users);
-        if now != admission.token_key || now.is_none() && !users.is_empty() {
+        let then = identity.account.and(Some(identity.credential.token_key));
+        let user = identity.account.and(users.named(&identity.name));
+        let now = user.map(|it| it.credential().token_key);
+        if now != then || now.is_none() && !users.is_empty() {
             return Err(login_ended());
         }
         admission.recoveries = recoveries;
@@ -275,10 +272,6 @@ impl Login {
     }
 }
 
-fn token_key_of(identity: &Identity, users: &Users) -> Option<Vec<u8>> {
-    identity.account.and(users.named(&identity.name)).map(|user| user.token_key.clone())
-}
-
 fn login_ended() -> Error {
     Error::new(SqlState::INVALID_AUTHORIZATION, "the login is not valid any more")
         .with_hint("Log in again.")
@@ -290,6 +283,8 @@ fn verifier_of(user: &User) -> Option<Verifier> {
 
 #[cfg(test)]
 mod tests {
+    use pivotwell_catalog::{Commit, Scope};
+
     use super::*;
 
     #[tokio::test]
@@ -331,6 +326,26 @@ mod tests {
         logins.ensure_admin("barley").await.unwrap();
         let verdict = logins.judge(*claim, &proof).await.map(drop).map_err(|it| it.state);
         assert_eq!(verdict, Err(SqlState::INVALID_PASSWORD));
+    }
+
+    #[tokio::test]
+    async fn sec13_a_session_that_begins_just_after_a_reset_cannot_set_the_password() {
+        let folder = tempfile::tempdir().unwrap();
+        let logins = Logins::new(Catalog::open(folder.path().join("catalog.db")).unwrap());
+        let peer = Peer { ip: [127, 0, 0, 1].into(), encrypted: false };
+        logins.ensure_admin("sesame").await.unwrap();
+        let thief = logins.check(peer, "admin", "sesame").await.unwrap().identity;
+        logins.ensure_admin("barley").await.unwrap();
+        let owner = logins.check(peer, "admin", "barley").await.unwrap().identity;
+        let set_password = |identity| {
+            let transaction = logins.catalog.begin(Scope::Statement);
+            let options = UserOptions { verifier: Some(Some("mine".into())), admin: None };
+            transaction.change_users(&UserChange::Alter { name: "admin".into(), options }).unwrap();
+            let author = Some(logins.admission().author(identity));
+            transaction.commit(&Commit { author, ..Commit::default() }).map_err(|it| it.state)
+        };
+        assert_eq!(set_password(&thief), Err(SqlState::INSUFFICIENT_PRIVILEGE));
+        assert_eq!(set_password(&owner), Ok(()));
     }
 
     #[tokio::test]

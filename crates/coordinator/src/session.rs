@@ -178,7 +178,7 @@ impl Session {
             activity,
             account,
             _connection,
-            admission: engine.logins.admission(&identity),
+            admission: engine.logins.admission(),
             engine,
             identity,
             interrupt,

@@ -11,6 +11,16 @@ pub struct Identity {
     pub admin: bool,
     /// The user's id in the catalog, by which each statement sees their rights as they are then.
     pub account: Option<i64>,
+    pub credential: Credential,
+}
+
+/// The state of an account against which a login was checked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credential {
+    pub lock_outs: u64,
+    /// These two are hashes, which only tell whether the secrets have changed since.
+    pub verifier: u64,
+    pub token_key: u64,
 }
 
 /// Whose a query, an answer or a session is. A later user of the same name has another account.
@@ -36,7 +46,7 @@ impl From<&Identity> for Owner {
 impl Identity {
     /// An administrator with no account: the cluster itself, or anyone before a user is created.
     pub fn trusted(name: impl Into<String>) -> Self {
-        Self { name: name.into(), admin: true, account: None }
+        Self { name: name.into(), admin: true, account: None, credential: Credential::default() }
     }
 
     /// `deed` completes "only an administrator may".
