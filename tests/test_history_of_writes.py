@@ -90,6 +90,18 @@ def test_n30_nor_is_one_whose_coordinator_was_killed(own_cluster, tag):
     assert history(own_cluster, tag) == [KEPT, UNDONE]
 
 
+def test_cli28_a_restart_rolls_back_no_statement_that_found_nothing_to_do(own_cluster, tag):
+    own_cluster.connect().execute("CREATE TABLE t (a int)")
+    db = own_cluster.connect(application_name=tag)
+    db.execute(f"CREATE TABLE IF NOT EXISTS t AS SELECT 1 AS a; {INSERT}")
+    db.execute(f"BEGIN; {INSERT}")
+    own_cluster.coordinator.kill()
+    own_cluster.restart(own_cluster.coordinator)
+    wait_until(own_cluster.active_workers, "the workers")
+    wait_until(lambda: UNDONE in history(own_cluster, tag), "the rollback in the history")
+    assert history(own_cluster, tag, like="CREATE") == [KEPT]
+
+
 def test_a_write_and_an_export_have_the_count_of_their_rows(cluster, db, tag, tmp_path):
     counts = {
         "CREATE OR REPLACE TABLE big AS SELECT * FROM generate_series(1, 1200000)": 1_200_000,

@@ -20,7 +20,8 @@ ENDLESS = "SELECT max(a.n * b.n % 977) FROM many a, many b WHERE a.n <> b.n"
 
 @pytest.fixture(scope="module")
 def pair(tmp_path_factory):
-    with Cluster(tmp_path_factory.mktemp("console"), [], coordinators=2) as cluster:
+    allowed = [tmp_path_factory.getbasetemp()]
+    with Cluster(tmp_path_factory.mktemp("console"), allowed, coordinators=2) as cluster:
         with cluster.connect() as db:
             db.execute(MANY)
         yield cluster
@@ -70,7 +71,7 @@ def check_scripts(page: Page, db, cases: dict[str, tuple[str, list[int]]]) -> No
         expect(statements(page)).to_have_text(told.replace("+", "INSERT 0 1").split("; "))
         status = page.get_by_role("status")
         expect(status).not_to_contain_text("Running")
-        assert (saved(db), "saved" in status.inner_text()) == (kept, bool(kept)), script
+        assert (saved(db), "saved" in status.inner_text()) == (kept, "saved" in told), script
 
 
 def test_con1_a_script_that_fails_tells_what_it_saved_before(console, db):
@@ -82,6 +83,15 @@ def test_con1_a_script_that_fails_tells_what_it_saved_before(console, db):
             "BEGIN; + saved; COMMIT; DROP TABLE rolled back",
             [1],
         ),
+    }
+    check_scripts(console("/editor"), db, cases)
+
+
+def test_con15_an_export_is_saved_whatever_becomes_of_its_transaction(console, db, tmp_path):
+    export = f"COPY w TO '{tmp_path}/w.csv'"
+    cases = {
+        f"+1; {export}; SELECT 1 / 0": ("+ rolled back; COPY 1 saved", []),
+        f"BEGIN; +1; {export}; ROLLBACK": ("BEGIN; + rolled back; COPY 1 saved; ROLLBACK", []),
     }
     check_scripts(console("/editor"), db, cases)
 

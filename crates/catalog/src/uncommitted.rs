@@ -320,7 +320,7 @@ impl Catalog {
 
     /// For a write that is about to end before its transaction does.
     pub fn note_uncommitted(&self, write: Term) {
-        if let Some(uncommitted) = self.1.as_ref().filter(|_| self.has_changes()) {
+        if let Some(uncommitted) = self.1.as_ref().filter(|_| !self.is_idle()) {
             uncommitted.lock().unsettled.push(write.query);
             self.record(write, crate::QueryChange::Uncommitted(*self.0.epoch.lock()), drop);
         }

@@ -190,6 +190,10 @@ impl Statement {
         !self.command.is_for_everyone()
     }
 
+    pub fn acts_at_once(&self) -> bool {
+        self.command.acts_at_once()
+    }
+
     pub fn is_commit(&self) -> bool {
         matches!(self.command, Command::Transaction(Control::End { commit: true, .. }))
     }

@@ -151,7 +151,9 @@ async fn execute(
             has_saved |= session.take_effects();
         }
         let edits = session.tables().catalog().savepoint();
-        report.note_done(&tag, truncated, statement.makes_changes().then_some(edits));
+        // No transaction holds what has acted at once.
+        let held_from = if statement.acts_at_once() { usize::MAX } else { edits };
+        report.note_done(&tag, truncated, statement.makes_changes().then_some(held_from));
         report.note_transaction(edits, has_saved);
         session.end_statement();
     }
