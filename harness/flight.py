@@ -50,8 +50,9 @@ def fields(encoded: bytes) -> dict[int, bytes]:
 class SqlClient:
     """Makes the calls of Arrow's `FlightSqlClient`. It repeats the pass of its login, if any."""
 
-    def __init__(self, address: str, *login: str) -> None:
-        self.client = flight.connect(f"grpc://{address}")
+    def __init__(self, address: str, *login: str, agent: str = "") -> None:
+        options = [("grpc.primary_user_agent", agent)] if agent else []
+        self.client = flight.connect(f"grpc://{address}", generic_options=options)
         headers = [self.client.authenticate_basic_token(*login)] if login else []
         self.options = flight.FlightCallOptions(headers=headers)
 

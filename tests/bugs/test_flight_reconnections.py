@@ -380,3 +380,37 @@ def test_k80_a_users_new_default_does_not_reach_a_session_that_reconnects(own_cl
         assert zone_after(connection) == "UTC"
     with adbc.connect(f"grpc://{proxy.address}", db_kwargs=login, autocommit=True) as connection:
         assert zone_after(connection) == "Asia/Tokyo"
+
+
+def test_cli24_a_lost_transaction_can_be_run_again_after_a_rollback_in_sql(db, proxy):
+    with adbc.connect(f"grpc://{proxy.address}") as connection, connection.cursor() as cursor:
+        cursor.execute("INSERT INTO t VALUES (2)")
+        proxy.cut()
+        with pytest.raises(adbc.Error, match="Send ROLLBACK"):
+            cursor.execute("INSERT INTO t VALUES (3)")
+        cursor.execute("ROLLBACK")
+        cursor.execute("INSERT INTO t VALUES (2), (3)")
+        connection.commit()
+    assert keys(db) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("login", [(), ("ada", "x")], ids=["no pass", "the login's pass"])
+@pytest.mark.parametrize("commit", [False, True])
+def test_cli26_what_may_have_committed_is_not_called_rolled_back(db, proxy, login, commit):
+    client = Bare(proxy, *login)
+    client.run("INSERT INTO t VALUES (2)", transaction := client.begin())
+    client.end(transaction, commit=True)
+    proxy.cut()
+    with pytest.raises(ArrowException, match="08007"):
+        client.end(transaction, commit)
+    assert keys(db) == [1, 2]
+
+
+def test_cli26_nor_does_a_commit_overtake_a_rollback_on_another_connection(db, proxy):
+    first, second = Bare(proxy, "ada", "x"), Bare(proxy)
+    second.options = first.options
+    first.run("INSERT INTO t VALUES (2)", transaction := first.begin())
+    second.end(transaction, commit=False)
+    with pytest.raises(ArrowException, match="25P02"):
+        first.end(transaction, commit=True)
+    assert keys(db) == [1]

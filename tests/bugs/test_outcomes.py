@@ -139,11 +139,45 @@ def test_cli5_a_call_that_names_no_transaction_commits_by_itself(db, client, com
     client.run(insert(2))
     assert client.run("SELECT a FROM t ORDER BY a") == keys(db) == [1, 2]
     states = [told(client.run, sql) for sql in ("SELECT 1 / 0", "ROLLBACK", "COMMIT", "BEGIN")]
-    assert states == ["22012", None, None, "25001"]
+    assert states == ["22012", "25001", "25001", "25001"]
     assert told(client.prepare, "SELECT * FROM nowhere") == "42P01"
     assert client.run("SELECT a FROM t ORDER BY a", transaction) == [1, 2, 9]
     client.end(transaction, commit)
     assert keys(db) == [1, 2, 9][: 2 + commit]
+
+
+def test_cli23_a_statement_that_go_prepared_earlier_splits_no_transaction(cluster, db):
+    client = SqlClient(cluster.addresses["flight"], agent="grpc-go/1.75.0")
+    write, read = client.prepare(insert(1)), client.prepare("SELECT a FROM t")
+    transaction = client.begin()
+    client.run(insert(2), transaction)
+    assert client.execute(read) == [2]
+    assert told(client.execute, write) == "25001"
+    assert (told(client.end, transaction, True), keys(db)) == ("25P02", [])
+    client.execute(write)
+    assert keys(db) == [1]
+
+
+@pytest.mark.parametrize("rolls_back", [False, True])
+def test_cli25_a_connection_works_after_a_commit_that_met_a_conflict(db, client, rolls_back):
+    transaction = client.begin()
+    client.run(insert(1), transaction)
+    db.execute("CREATE OR REPLACE TABLE t (a int)")
+    assert told(client.end, transaction, True) == "40001"
+    if rolls_back:
+        client.end(transaction, commit=False)
+    assert told(client.end, transaction, True) == "25P02"
+    client.run(insert(2))
+    assert keys(db) == [2]
+
+
+def test_cli27_a_cursor_that_is_declared_beside_a_transaction_outlasts_it(cluster):
+    client = SqlClient(cluster.addresses["flight"], "ada", "x")
+    transaction = client.begin()
+    client.run("DECLARE h CURSOR WITH HOLD FOR SELECT * FROM generate_series(1, 9)")
+    assert client.run("FETCH 2 FROM h") == [1, 2]
+    client.end(transaction, commit=False)
+    assert client.run("FETCH 2 FROM h") == [3, 4]
 
 
 def test_cli5_a_setting_beside_a_transaction_outlasts_its_rollback(cluster):

@@ -9,7 +9,7 @@ use super::{Answer, Charge, Session};
 
 pub struct Cursor {
     pub answer: Answer,
-    /// Among those of its session, from 1. Its name may have been another's.
+    /// Its place in time among those of its session. Its name may have been another's.
     pub number: u64,
     pub outlives_transaction: bool,
     /// What its query has asked of `set_config`, until it is first fetched from.

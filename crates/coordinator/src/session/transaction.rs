@@ -194,6 +194,15 @@ impl Statement {
         self.command.acts_at_once()
     }
 
+    /// Whether it ends a transaction, or makes or uses a savepoint.
+    pub fn needs_transaction(&self) -> bool {
+        use Control::{End, Release, RollBackTo, Savepoint};
+        matches!(
+            self.command,
+            Command::Transaction(End { .. } | Savepoint(_) | Release(_) | RollBackTo(_))
+        )
+    }
+
     pub fn is_commit(&self) -> bool {
         matches!(self.command, Command::Transaction(Control::End { commit: true, .. }))
     }

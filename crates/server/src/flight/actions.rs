@@ -68,7 +68,7 @@ impl Service {
                 };
                 self.notes.ends_transaction.store(true, Relaxed);
                 let (call, id) = (self.call(Scope::Open, true), &request.transaction_id);
-                transactions::end(flight_session, call, id, commit, self.client.is_adbc()).await?;
+                transactions::end(flight_session, call, id, commit, self.client).await?;
                 return Ok(None);
             }
             "CancelFlightInfo" => {

@@ -24,6 +24,8 @@ enum Library {
     Java,
     /// The one driver behind ADBC for Python, Go, C and R.
     Adbc,
+    /// Arrow's driver for Go's `database/sql`, or its bare client: their headers are the same.
+    Go,
     Other,
 }
 
@@ -45,6 +47,8 @@ pub struct Restrictions {
     may_be_jdbc: bool,
     /// Write at all.
     ignores_rollbacks: bool,
+    /// Write in a driver's block, or end it, since it may not be meant for that.
+    pub may_be_beside_block: bool,
 }
 
 impl Client {
@@ -54,6 +58,7 @@ impl Client {
             _ if agent.contains("JDBC Flight SQL Driver") => Library::Jdbc,
             _ if agent.contains("grpc-java") => Library::Java,
             _ if agent.contains("ADBC Flight SQL Driver") => Library::Adbc,
+            _ if agent.contains("grpc-go") => Library::Go,
             _ if agent.contains("tonic") && headers.contains_key(USER_HEADER) => Library::Shell,
             _ => Library::Other,
         };
@@ -77,13 +82,23 @@ impl Client {
         self.library == Library::Adbc
     }
 
+    /// Go's `tx.Stmt` means a statement to run in a transaction that its handle does not name.
+    pub fn may_omit_transaction(self) -> bool {
+        self.library == Library::Go
+    }
+
     /// `is_unlike_jdbc` says that the call has a form that Arrow's JDBC driver never sends.
     pub fn restrictions(self, is_unlike_jdbc: bool, is_uninformed: bool) -> Restrictions {
         let may_be_jdbc =
             self.library == Library::Jdbc || self.library == Library::Java && !is_unlike_jdbc;
         // ADBC asks once whether there are transactions, and takes any failure for a no.
         let ignores_rollbacks = self.is_adbc() && is_uninformed;
-        Restrictions { is_stateless: !self.has_pass, may_be_jdbc, ignores_rollbacks }
+        Restrictions {
+            is_stateless: !self.has_pass,
+            may_be_jdbc,
+            ignores_rollbacks,
+            may_be_beside_block: false,
+        }
     }
 
     /// The type in which the client is asked to bind a parameter of type `own`.
@@ -107,6 +122,18 @@ impl Client {
 impl Restrictions {
     /// Comes before the first statement of a text runs.
     pub fn check_writes(self, session: &Turn, text: &[Statement]) -> Result<()> {
+        let is_ambiguous = self.may_be_beside_block
+            && session.drivers_block().is_some()
+            && text.iter().any(|it| it.makes_changes() || it.needs_transaction());
+        let is_in_vain =
+            session.is_beside_block() && text.first().is_some_and(Statement::needs_transaction);
+        if is_ambiguous || is_in_vain {
+            let message = "the statement does not name the transaction that is in progress";
+            return Err(Error::new(SqlState::ACTIVE_TRANSACTION, message).with_hint(
+                "Run or prepare it in that transaction: in Go, by tx.Prepare and not tx.Stmt. \
+                 To run it by itself, use another connection.",
+            ));
+        }
         if self.ignores_rollbacks && text.iter().any(Statement::is_transactional_write) {
             let message = "this ADBC connection was opened while the server was unavailable, and may not write";
             return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, message)

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use pivotwell_coordinator::session::{Remains, Session, lost_transaction};
 pub use record::{Record, ShownPasses};
+pub use register::Ending;
 
 /// More would not fit in a header.
 const MAX_SETTINGS_BYTES: usize = 2048;

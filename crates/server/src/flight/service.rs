@@ -130,7 +130,11 @@ impl Service {
             _ => Scope::Open,
         };
         // Arrow's JDBC driver prepares every statement, and binds the columns that it was told of.
-        self.call(scope, is_unprepared || prepared.binds_own_columns())
+        let mut call = self.call(scope, is_unprepared || prepared.binds_own_columns());
+        if matches!(scope, Scope::Unnamed) && !is_unprepared && self.client.may_omit_transaction() {
+            (call.scope, call.restrictions.may_be_beside_block) = (Scope::Open, true);
+        }
+        call
     }
 
     /// `None` if the command holds no SQL.

@@ -3,6 +3,7 @@
 //! A session has one at a time, and each has an id of its own. An id is checked in the same turn in
 //! which its call runs, so calls that share a connection cannot slip into each other's transactions.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -11,8 +12,11 @@ use pivotwell_coordinator::session::{Session, lost_transaction};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::call::Call;
+use super::client::Client;
 use super::flight_session::{FlightSession, Turn};
-use super::pass::lost_settings;
+use super::pass::{Ending, lost_settings};
+
+const MOST_FAILURES: usize = 16;
 
 /// The transaction in which a call's statements run.
 #[derive(Clone, Copy, Default)]
@@ -45,16 +49,27 @@ impl Scope {
 pub struct Ids {
     first: u64,
     count: u64,
+    /// The latest blocks whose end has failed, each with its error.
+    failures: VecDeque<(u64, Error)>,
 }
 
 impl Ids {
     pub fn new() -> Self {
-        Self { first: rand::random(), count: 0 }
+        Self { first: rand::random(), count: 0, failures: VecDeque::new() }
     }
 
     fn next(&mut self) -> u64 {
         self.count += 1;
         self.first.wrapping_add(self.count - 1)
+    }
+
+    fn note_failure(&mut self, id: u64, error: &Error) {
+        self.failures.push_front((id, error.clone()));
+        self.failures.truncate(MOST_FAILURES);
+    }
+
+    fn first_failure(&self, id: Option<u64>) -> Option<Error> {
+        self.failures.iter().rfind(|it| Some(it.0) == id).map(|it| it.1.clone())
     }
 
     pub fn contains(&self, id: Option<u64>) -> bool {
@@ -83,17 +98,32 @@ pub async fn end(
     call: Call,
     id: &[u8],
     commit: bool,
-    is_adbc: bool,
+    client: Client,
 ) -> Result<()> {
-    let (id, shared) = (parse_id(id), flight_session.clone());
+    let (id, shared, is_adbc) = (parse_id(id), flight_session.clone(), client.is_adbc());
     let work = |mut session: Turn| async move {
-        let is_open = Scope::Named(id).fits(&session) || session.is_barred();
+        let was_barred = session.is_barred();
+        let is_open = Scope::Named(id).fits(&session) || was_barred;
+        let failure = shared.transaction_ids.lock().first_failure(id);
         let is_own = shared.transaction_ids.lock().contains(id);
         // Nothing may happen to a transaction that the call does not name. ADBC has no other.
         let is_bystander = !is_open && !is_adbc;
         let ending = async {
+            let interrupt = session.interrupt().clone();
+            let decide =
+                |id, wanted| interrupt.guard(shared.record.decide(id, wanted, client.has_pass));
+            let can_commit = commit && is_open && !session.has_failed();
+            if let Some(failure) = failure.as_ref().filter(|it| it.is_in_doubt()) {
+                return Err(failure.clone());
+            }
+            if let Some(id) = id.filter(|_| !is_own && !can_commit && failure.is_none())
+                && decide(id, Ending::Rollback).await? == Ending::Commit
+            {
+                return Err(lost_transaction().in_doubt("the transaction may have committed"));
+            }
             if !is_open {
                 return match (is_own, commit) {
+                    (_, false) if is_bystander && failure.is_some() => Ok(()),
                     (true, _) => Err(ended()),
                     (false, true) => Err(lost_transaction()),
                     (false, false) if is_bystander => Ok(()),
@@ -103,11 +133,13 @@ pub async fn end(
                     }
                 };
             }
-            if let Some(id) = id.filter(|_| commit && !session.has_failed())
-                && session.interrupt().guard(shared.record.is_split(id)).await?
+            if let Some(id) = id.filter(|_| can_commit)
+                && (session.has_uncommitted_changes() || shared.record.may_be_split(id).await?)
+                && decide(id, Ending::Commit).await? == Ending::Rollback
             {
-                return Err(lost_transaction()
-                    .with_detail("Some of its changes were sent on another connection."));
+                return Err(lost_transaction().with_detail(
+                    "Some of its changes, or its rollback, were sent on another connection.",
+                ));
             }
             session.unchain();
             if commit {
@@ -123,8 +155,13 @@ pub async fn end(
             outcome.map(drop)
         };
         let outcome = ending.await;
-        if outcome.is_err() && !is_bystander {
-            session.bar_driver().await;
+        if let Some(error) = outcome.as_ref().err().filter(|_| !is_bystander) {
+            id.inspect(|&id| shared.transaction_ids.lock().note_failure(id, error));
+            // Others name their transactions, and a pool hands their connection on as it is.
+            match is_adbc || was_barred {
+                true => session.bar_driver().await,
+                false => session.forget_block().await,
+            }
         }
         outcome
     };

@@ -89,6 +89,8 @@ impl Session {
         let settings = self.committed_variables().changed_since(&before);
         (self.transaction, self.variables) = (Some(aside.block), aside.variables);
         (self.commit_is_in_doubt, self.provisional) = (aside.commit_is_in_doubt, None);
+        // Those that were declared meanwhile count as older than the block, and so as none of its own.
+        self.cursors.values_mut().for_each(|it| it.number = 0);
         self.cursors.extend(aside.cursors);
         self.loss = self.loss.take().or(aside.loss);
         for (name, value) in settings {

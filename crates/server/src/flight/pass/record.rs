@@ -1,6 +1,7 @@
 //! Keeps a session's entry in its login's [`Register`] up to date.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use pivotwell_coordinator::blocking::blocking;
 use pivotwell_coordinator::session::Remains;
 use pivotwell_protocol::Result;
 
-use super::register::{Entry, Newcomer, Register};
+use super::register::{Ending, Entry, Newcomer, Register};
 use super::{Carried, Version};
 use crate::flight::Server;
 use crate::flight::client::Client;
@@ -40,6 +41,8 @@ struct State {
     is_recorded: bool,
     is_shared: bool,
     began_after: u64,
+    /// The driver's block that it began with as lost. It takes changes under that id only after a rollback.
+    began_without: Option<u64>,
     records: u64,
     continuity: String,
     /// The period and the count of recoveries from before that was read.
@@ -75,6 +78,9 @@ impl Record {
         let carried = pass.map(|it| register.resolve(&it, &found, &newcomer)).unwrap_or_default();
         let carried = Carried { is_uninformed, ..carried };
         (state.began_after, state.records) = (register.records, register.records);
+        if let Some((id, Remains::Lost { is_chained: true })) = carried.transaction {
+            state.began_without = Some(id);
+        }
         state.known = Some(carried.clone());
         Ok(carried)
     }
@@ -115,10 +121,33 @@ impl Record {
         Ok(now)
     }
 
-    /// Whether another connection has taken a change for the driver's block `id`.
-    pub async fn is_split(&self, id: u64) -> Result<bool> {
+    /// Agrees with all other connections on how the driver's block `id` ends. It is rolled back if one of
+    /// them has taken a change for it. Clients without a pass share one register for that.
+    pub async fn decide(&self, id: u64, wanted: Ending, has_pass: bool) -> Result<Ending> {
+        let undone = match &*self.state.lock().await {
+            state if state.began_without == Some(id) => state.began_after,
+            _ => 0,
+        };
+        // It may have handed on a pass that it does not show itself.
+        let is_split = !has_pass && self.may_be_split(id).await?;
+        let (catalog, user, own) = (self.catalog.clone(), self.user.clone(), self.id);
+        let change = move |text: &str| {
+            let mut register = Register::read(text);
+            let is_split = is_split || register.is_split(id, own, undone);
+            let ending = register.decide(id, if is_split { Ending::Rollback } else { wanted });
+            (register.text(), ending)
+        };
+        let session = match has_pass {
+            true => self.session,
+            false => BuildHasherDefault::<DefaultHasher>::new().hash_one(&user).cast_signed(),
+        };
+        blocking(move || catalog.record_passes(&user, session, change)).await
+    }
+
+    /// Whether another connection has ever taken a change for the driver's block `id`.
+    pub async fn may_be_split(&self, id: u64) -> Result<bool> {
         let text = self.read().await?.text.unwrap_or_default();
-        Ok(Register::read(&text).is_split(id, self.id))
+        Ok(Register::read(&text).is_split(id, self.id, 0))
     }
 
     async fn write(&self, now: Carried, state: &State) -> Result<Entry> {

@@ -4,7 +4,7 @@
 //! session has an entry of its own, and only that session ever takes an open block out of it. A new
 //! session reckons with every entry that could be its client's.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 
 use pivotwell_catalog::RecordedPasses;
 use pivotwell_coordinator::session::Remains;
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{Carried, Version};
 
 const MOST_ENTRIES: usize = 32;
+const MOST_ENDINGS: usize = 128;
 /// How far a coordinator's clock may be ahead of the database's.
 const SKEW_MICROS: i64 = 60_000_000;
 
@@ -24,6 +25,16 @@ pub struct Register {
     /// The latest record that was dropped for lack of room: of the sessions that were shown a later
     /// pass, and of those that were shown the first session's.
     dropped: [u64; 2],
+    /// How the latest of the drivers' blocks were first asked to end, by their ids.
+    #[serde(default)]
+    endings: VecDeque<(u64, Ending)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    /// A commit has been tried, and may have succeeded.
+    Commit,
+    Rollback,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -92,10 +103,22 @@ impl Register {
         entry
     }
 
-    /// Whether any session but `own` has taken a change for the driver's block `id`.
-    pub fn is_split(&self, id: u64, own: i64) -> bool {
+    /// Whether any session but `own` has taken a change for the driver's block `id`, by a record after
+    /// the first `undone`.
+    pub fn is_split(&self, id: u64, own: i64, undone: u64) -> bool {
         let changed = Some((id, Remains::Lost { is_chained: true }));
-        self.entries.iter().any(|it| it.version().issuer != own && it.state.transaction == changed)
+        let mut others = self.entries.iter().filter(|it| it.version().issuer != own);
+        others.any(|it| it.version().records > undone && it.state.transaction == changed)
+    }
+
+    /// The first ending that is asked for stands, and is returned.
+    pub fn decide(&mut self, id: u64, wanted: Ending) -> Ending {
+        if let Some(&(_, first)) = self.endings.iter().find(|it| it.0 == id) {
+            return first;
+        }
+        self.endings.push_front((id, wanted));
+        self.endings.truncate(MOST_ENDINGS);
+        wanted
     }
 
     /// What the session of a `client` that shows `pass` begins with.

@@ -1,0 +1,11 @@
+# cli27: a cursor that was declared beside a transaction did not exist
+
+**Found by** an independent test of the fix of [cli5](cli5-transactions-shared-one-id.md), which caused it.
+
+**How it showed.** `DECLARE … WITH HOLD` in a call that named no transaction succeeded, and the next `FETCH` got 34000.
+
+**Cause.** Every cursor that was younger than the open block was taken for the block's.
+
+**Fix.** Those that were declared beside it count as older. **Cost.** None.
+
+**Test.** `test_cli27_…` in `tests/bugs/test_outcomes.py`.
