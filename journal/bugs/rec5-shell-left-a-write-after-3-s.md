@@ -11,7 +11,9 @@ whether a transaction is open, and then nothing can. A shell that has only learn
 
 **Cost.** A write whose coordinator has vanished without a reset fails after 60 s, and not 3 s.
 
-**Left.** If a transaction is in the middle of a plain query, another coordinator adopts that after 4 s. The shell follows it and gets all its rows, and the transaction is lost.
+**A remainder.** If a transaction was in the middle of a plain query, another coordinator adopted that after 4 s, and the transaction was lost. A driver got 55006.
+An owner now tells the others which of its queries can move at no loss. Any other is adopted only after the 10 s that a write is allowed.
+To make such queries unrecoverable would have been simpler, but the shell would then lose their rows when the owner is killed.
 
 **Considered.** A second, patient connection for writes. Cursors and prepared statements would not be in its session.
 

@@ -3,7 +3,9 @@
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+import adbc_driver_flightsql.dbapi as adbc
 import pytest
 
 from harness.cluster import wait_until
@@ -56,3 +58,30 @@ def test_rec5_the_shell_waits_out_a_pause_for_what_cannot_move(tmp_path, script)
             it.release()
             list(shell.rows(str))
         assert it.run("SELECT n FROM t") == [(GATED_ROWS,)]
+
+
+@pytest.mark.parametrize("client", ["shell", "adbc"])
+def test_rec5_a_transaction_outlasts_a_pause_in_the_middle_of_its_query(tmp_path, client):
+    def by_shell():
+        with Shell(it.cluster.coordinators, f"BEGIN; {insert}; {COUNT}; COMMIT") as shell:
+            list(shell.rows(str))
+
+    def by_adbc():
+        with adbc.connect(f"grpc://{it.owner.doors['flight']}") as driver, driver.cursor() as own:
+            own.execute(insert)
+            own.execute(COUNT)
+            assert own.fetchall() == [(GATED_ROWS,)]
+            driver.commit()
+
+    insert = "INSERT INTO t VALUES (1)"
+    with ThreadPoolExecutor() as pool, stage(tmp_path, workers=3, coordinators=2) as it:
+        assert it.run("CREATE TABLE t (n BIGINT)") == []
+        it.gate.is_open.value = 0
+        transaction = pool.submit(by_shell if client == "shell" else by_adbc)
+        wait_until(lambda: it.gate.has_held.value, "the query")
+        it.owner.pause()
+        time.sleep(5)
+        it.owner.resume()
+        it.release()
+        transaction.result()
+        assert it.run("SELECT n FROM t") == [(1,)]

@@ -31,6 +31,7 @@ use crate::session::{Amounts, Engine, SessionRow, Signal, TIME_TO_RETURN, adopt,
 const ROUND: Duration = Duration::from_millis(200);
 const RENEWAL: Duration = Duration::from_secs(1);
 /// A query that cannot be taken over is failed only after this much silence, since that is final for a write.
+/// Nor is one adopted sooner whose client could not follow it, or only without its transaction.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 /// How long a coordinator may reach far fewer workers than another before it lets its queries go.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
@@ -43,6 +44,8 @@ pub struct News {
     queries: HashMap<QueryId, (Totals, Option<String>)>,
     /// Those of its queries that need no seat.
     parked: Vec<QueryId>,
+    /// Those whose clients lose nothing if another adopts them.
+    movable: Vec<QueryId>,
     sessions: Vec<SessionRow>,
     signals: Vec<Signal>,
     /// What counts against each user's limits.
@@ -121,6 +124,13 @@ impl Peers {
         let view = self.view.read();
         let said = view.coordinators.iter().filter_map(|(_, news)| news.queries.get(&query));
         said.map(|(totals, _)| totals.costs).max_by_key(|costs| costs.cpu)
+    }
+
+    /// By what its owner last said, alive or not.
+    fn is_movable(&self, query: &Unfinished) -> bool {
+        let view = self.view.read();
+        let mut owners = view.coordinators.iter().filter(|it| it.0.id == query.owner);
+        owners.any(|(_, news)| news.movable.contains(&query.term.query))
     }
 
     /// Those of the other coordinators.
@@ -292,7 +302,9 @@ impl Rounds {
             // What idle sessions last ran would be most of the news.
             news.sessions = self.engine.sessions.rows();
             news.sessions.iter_mut().filter(|it| !it.is_active).for_each(|it| it.query.clear());
-            for query in driver.terms.all().iter().map(|owned| owned.term.query) {
+            for owned in driver.terms.all() {
+                let query = owned.term.query;
+                news.movable.extend((!owned.is_tied.load(Relaxed)).then_some(query));
                 let wait = || driver.wait(query).map(|wait| wait.to_string());
                 news.queries.extend(driver.totals(query).map(|totals| (query, (totals, wait()))));
             }
@@ -385,6 +397,7 @@ impl Rounds {
             self.fail(query.term, Error::new(SqlState::ADMIN_SHUTDOWN, message));
         } else if !hopeless
             && witnessed > LEASE
+            && (witnessed > ABANDONED_AFTER || self.engine.peers.is_movable(query))
             && own_turn
             && self.engine.storage.believes_catalog()
             && self.engine.driver.active_workers() > 0
