@@ -182,3 +182,45 @@ async fn sec4_what_a_hiding_view_trusts_fails_on_no_value() {
         |name: &&str| !trial.functions_run.contains(*name) && !NEVER_EVALUATED.contains(name);
     assert_eq!(trusted.into_iter().filter(is_untried).collect_vec(), [""; 0]);
 }
+
+/// `None` if a view would not trust the query, or it cannot be planned.
+async fn run_if_trusted(rows: &RecordBatch, sql: &str) -> Option<Result<(), String>> {
+    let context = SessionContext::new_with_state(session_state());
+    context.register_batch("t", rows.clone()).unwrap();
+    let plan = optimized(&context.state(), sql).await.ok()?;
+    let can_fail = plan.exists(|node| {
+        let Some(input) = node.inputs().pop() else { return Ok(false) };
+        Ok(node.expressions().iter().any(|it| can_ever_fail(it, input.schema())))
+    });
+    if can_fail.unwrap() {
+        return None;
+    }
+    let rows = run_locally(plan, context.state()).await.ok()?;
+    Some(rows.try_collect::<Vec<_>>().await.map(drop).map_err(|error| error.to_string()))
+}
+
+#[tokio::test]
+async fn sec4_nor_does_any_aggregate_or_window_that_it_trusts() {
+    let state = session_state();
+    let names = state.aggregate_functions().keys().chain(state.window_functions().keys());
+    let places = ["FROM t", "FROM t GROUP BY a", "OVER (ORDER BY b ROWS 9 PRECEDING) FROM t"];
+    let queries = iproduct!(names, ["", "a", "DISTINCT a", "a, b"], places)
+        .map(|(name, args, place)| format!("SELECT {name}({args}) {place}"))
+        .collect_vec();
+    let (mut trusted, mut failures) = (0, vec![]);
+    for (name, values) in EDGES {
+        let column = edge_values(name, values).await;
+        let rows = pairs(&column, &column);
+        let nulls = rows.slice(rows.num_rows() - 1, 1);
+        for sql in &queries {
+            let Some(outcome) = run_if_trusted(&rows, sql).await else { continue };
+            trusted += 1;
+            if let Err(error) = outcome {
+                let of_nulls = run_if_trusted(&nulls, sql).await;
+                failures.push(format!("{sql} of {name}: {error}, and of NULLs: {of_nulls:?}"));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(trusted > 10 * EDGES.len());
+}
