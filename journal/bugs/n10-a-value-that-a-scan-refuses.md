@@ -7,14 +7,8 @@
 
 **Cause.** Only a view's expressions counted as able to fail. The reader's conditions choose the rows, pages and files that a scan converts.
 
-**Fix.** A scan counts too, if the view uses a column that it checks (`PinnedTable::checks_values`). The view is then [computed apart](../isolated-views.md).
-
-To defer a scan's errors with their rows would spare the error itself, but it would not keep the skipping: a condition on a column whose value can be an error stays above the view.
-To read DuckDB's infinities as such would free most dates, but their refusal is a promise.
-
-**Cost.** It is large for such views: a lookup reads all rows that the view shows, in the columns of the query, and the reader's conditions skip no file or partition.
-Views of stored tables, and of undeclared Parquet or Iceberg columns without times, are as before.
+**Fix.** Such a scan is [audited](../audited-scans.md) before the query starts, which also says what that costs.
 
 **Tests.** `test_n10_…` in `tests/bugs/test_hidden_values.py`.
 
-**Second try.** An independent test of 23 views found no leak, and a new bug, which is open: a lookup in a large view with a time fails with 53100. [A fix is drafted](../unreleased-work.md).
+**Second try.** An independent test of 23 views found no leak in the first fix, which computed the view apart. It found [sec11](sec11-a-view-larger-than-the-disks.md).

@@ -13,4 +13,5 @@ the batch around it, so the attempts at its value and at its error could disagre
 
 **Tests.** `test_sec5_…` in `tests/bugs/test_hidden_values.py`, and `NOT_FINITE` in `tests/test_non_interference.py`.
 
-**Second try.** An independent test found that the 53200 of `repeat('*', n)` still tells of a hidden row. That is open. [A fix is drafted](../unreleased-work.md).
+**Second try.** An independent test found that the 53200 of `repeat('*', n)` still tells of a hidden row. A call whose result can be many times as large as its row now counts as able to fail, also inside an attempt,
+so its view is [computed apart](../isolated-views.md) if it stands below a condition or a join. In the view's own select list it costs nothing. A row that is merely near the limit is an error of resources.

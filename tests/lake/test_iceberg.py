@@ -7,6 +7,7 @@ import threading
 import uuid
 
 import duckdb
+import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -356,3 +357,25 @@ def test_lak16_inverted_bounds_in_a_manifest_list_skip_no_row(lake, client, name
         listing.add_manifests([listed])
     attach(lake, client, name)
     assert client.run(f"SELECT k FROM {name} WHERE k = 5").rows == [(5,)]
+
+
+def test_sec10_a_manifests_bounds_let_no_reader_search_for_an_infinity(lake, name, tmp_path):
+    days = pa.array([0, 2**31 - 1], pa.date32())
+    times = {"at": pa.array([0, 0], pa.timestamp("us")), "clock": pa.array([0, 0], pa.time64("us"))}
+    rows = pa.table({"team": ["open", "board"], "pay": [100, 73519], "day": days} | times)
+    unbounded = {"write.metadata.metrics.column.day": "none"}  # Python has no such date.
+    table = lake.catalog.tables.create_table(f"freight.{name}", rows.schema, properties=unbounded)
+    for at in range(2):
+        table.append(rows.slice(at, 1))
+    with lake.new_cluster(tmp_path, workers=1) as cluster:
+        with contextlib.closing(Client(cluster)) as client:
+            attach(lake, client, name)
+            client.execute(f"""CREATE VIEW v AS SELECT * FROM {name}
+                WHERE team IN (SELECT max(team) FROM {name});
+                CREATE USER root SUPERUSER PASSWORD 'x'; CREATE USER ada PASSWORD 'x';
+                GRANT SELECT ON v TO ada""")
+        with cluster.connect(user="ada", password="x") as ada:
+            assert ada.execute("SELECT count(at), count(clock) FROM v").fetchall() == [(1, 1)]
+            for guess in 73518, 73519:
+                with pytest.raises(psycopg.errors.FeatureNotSupported):
+                    ada.execute(f"SELECT day FROM v WHERE pay > {guess}")
