@@ -414,3 +414,58 @@ def test_cli26_nor_does_a_commit_overtake_a_rollback_on_another_connection(db, p
     with pytest.raises(ArrowException, match="25P02"):
         first.end(transaction, commit=True)
     assert keys(db) == [1]
+
+
+class MissingPasses(Bare, flight.ClientMiddlewareFactory):
+    """Calls itself ADBC, which misses the pass of a streamed reply now and then."""
+
+    def __init__(self, proxy: Proxy):
+        super().__init__(proxy)
+        self.passes, agent = [], [("grpc.primary_user_agent", "ADBC Flight SQL Driver")]
+        address = f"grpc://{proxy.address}"
+        self.client = flight.connect(address, middleware=[self], generic_options=agent)
+
+    def start_call(self, _):
+        class Listener(flight.ClientMiddleware):
+            def received_headers(_, headers):
+                self.passes.extend(headers.get("authorization", []))
+
+        return Listener()
+
+    def take_pass(self) -> None:
+        header = b"authorization", self.passes[-1].encode()
+        self.options = flight.FlightCallOptions(headers=[header])
+
+
+@pytest.mark.parametrize("begins", [True, False], ids=["commit", "change to autocommit"])
+def test_cli29_a_driver_that_missed_a_beginnings_pass_commits_nothing_unasked(db, proxy, begins):
+    driver = MissingPasses(proxy)
+    first = driver.begin()
+    driver.take_pass()
+    insert = driver.prepare("INSERT INTO t VALUES (2)", first)
+    driver.end(first, commit=True)
+    driver.take_pass()
+    second = begins and driver.begin()
+    for _ in range(2):
+        proxy.cut()
+        with pytest.raises(ArrowException, match="25P02"):
+            driver.execute(insert)
+    if begins:
+        driver.end(second, commit=False)
+        third = driver.begin()
+        driver.execute(insert)
+        driver.end(third, commit=True)
+    else:
+        driver.execute(driver.prepare("INSERT INTO t VALUES (2)"))
+    assert keys(db) == [1, 2]
+
+
+def test_cli31_a_driver_that_missed_the_pass_of_its_first_answer_may_write(db, proxy):
+    driver = MissingPasses(proxy)
+    asks_for_transactions = wire.command("CommandGetSqlInfo", wire.field(1, bytes([8])))
+    info = driver.client.get_flight_info(flight.FlightDescriptor.for_command(asks_for_transactions))
+    driver.take_pass()
+    driver.client.do_get(info.endpoints[0].ticket, driver.options).read_all()
+    proxy.cut()
+    driver.run("INSERT INTO t VALUES (2)")
+    assert keys(db) == [1, 2]

@@ -289,6 +289,12 @@ def test_rec9_an_answer_that_fails_after_its_commit_says_so(db, client):
     assert keys(db) == [1]
 
 
+def test_cli30_a_query_that_fails_late_says_that_a_commit_came_before(db, client):
+    with pytest.raises(ArrowException, match=r"(?s)22012.*have taken effect"):
+        client.run(f"{insert(1)}; COMMIT; SELECT 1 / (a - a) FROM t")
+    assert keys(db) == [1]
+
+
 def test_rec9_a_statement_after_a_commit_keeps_its_own_error(db, client):
     with pytest.raises(ArrowException, match=r"(?s)42P01.*have taken effect"):
         client.run(f"BEGIN; {insert(1)}; COMMIT; SELECT * FROM nowhere")

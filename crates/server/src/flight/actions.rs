@@ -46,6 +46,7 @@ impl Service {
             "CreatePreparedStatement" => {
                 let request: ActionCreatePreparedStatementRequest = unpack(body)?;
                 let scope = Scope::of(request.transaction_id.as_deref());
+                self.note_named(scope);
                 let outlives_it = self.client.is_adbc() && self.client.pass_has_transaction;
                 let transaction = request.transaction_id.filter(|_| !outlives_it);
                 let prepared = Prepared { transaction, ..Prepared::new(&request.query) };
@@ -66,6 +67,7 @@ impl Service {
                     }
                     action => action == EndTransaction::Commit,
                 };
+                flight_session.may_be_in_block.store(false, Relaxed);
                 self.notes.ends_transaction.store(true, Relaxed);
                 let (call, id) = (self.call(Scope::Open, true), &request.transaction_id);
                 transactions::end(flight_session, call, id, commit, self.client).await?;

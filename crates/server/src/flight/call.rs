@@ -146,14 +146,7 @@ impl Call {
         };
         outcome.map_err(|error| {
             self.note_effects(session);
-            if error.is_in_doubt() || !self.notes.has_effects.load(Relaxed) {
-                return error;
-            }
-            // Flight SQL has no tags by which to confirm them.
-            let own = error.detail.clone().unwrap_or_default();
-            error.with_detail(
-                format!("Earlier statements of this call have taken effect. {own}").trim_end(),
-            )
+            if self.notes.has_effects.load(Relaxed) { after_earlier_effects(error) } else { error }
         })
     }
 
@@ -198,6 +191,16 @@ impl Call {
         }
         Ok(outcome)
     }
+}
+
+/// Flight SQL has no tags by which to confirm the statements before one that fails.
+pub fn after_earlier_effects(error: Error) -> Error {
+    if error.is_in_doubt() {
+        return error;
+    }
+    let own = error.detail.clone().unwrap_or_default();
+    error
+        .with_detail(format!("Earlier statements of this call have taken effect. {own}").trim_end())
 }
 
 /// Arrow cannot hold every value, so the rows are converted once before they are sent for good.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, TimeUnit};
 use hyper::header::{HeaderMap, USER_AGENT};
-use pivotwell_coordinator::session::{JDBC_WRITES, Statement};
+use pivotwell_coordinator::session::{JDBC_WRITES, Statement, lost_transaction};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::contract::USER_HEADER;
@@ -49,6 +49,8 @@ pub struct Restrictions {
     ignores_rollbacks: bool,
     /// Write in a driver's block, or end it, since it may not be meant for that.
     pub may_be_beside_block: bool,
+    /// Write, since the driver may have a transaction that the session lacks.
+    pub may_lack_block: bool,
 }
 
 impl Client {
@@ -97,7 +99,7 @@ impl Client {
             is_stateless: !self.has_pass,
             may_be_jdbc,
             ignores_rollbacks,
-            may_be_beside_block: false,
+            ..Restrictions::default()
         }
     }
 
@@ -133,6 +135,10 @@ impl Restrictions {
                 "Run or prepare it in that transaction: in Go, by tx.Prepare and not tx.Stmt. \
                  To run it by itself, use another connection.",
             ));
+        }
+        if self.may_lack_block && text.iter().any(Statement::is_transactional_write) {
+            let hint = "Roll back, and run it again. With autocommit, prepare it again.";
+            return Err(lost_transaction().with_hint(hint));
         }
         if self.ignores_rollbacks && text.iter().any(Statement::is_transactional_write) {
             let message = "this ADBC connection was opened while the server was unavailable, and may not write";

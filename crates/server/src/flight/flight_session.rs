@@ -38,6 +38,8 @@ pub struct FlightSession {
     pub transaction_ids: Mutex<Ids>,
     /// See [`Carried::is_uninformed`].
     pub is_uninformed: AtomicBool,
+    /// See [`Carried::may_be_in_block`]. It holds until a call shows whether the client is.
+    pub may_be_in_block: AtomicBool,
     /// As the last call left them.
     left: Mutex<(Carried, Tables, ArrowNumeric)>,
     pub record: Record,
@@ -107,6 +109,7 @@ impl FlightSession {
         let mut session = Session::new(engine.clone(), identity.clone(), at_startup)?;
         (session.sends_arrow, session.tries_others) = (true, client.tries_others());
         let is_uninformed = carried.is_uninformed.into();
+        let may_be_in_block = (carried.may_be_in_block && carried.transaction.is_none()).into();
         carried.restore(&mut session)?;
         let left =
             Mutex::new((Carried::of(&session), session.tables().clone(), session.arrow_numeric()));
@@ -122,6 +125,7 @@ impl FlightSession {
             latest: Mutex::default(),
             transaction_ids: Ids::new().into(),
             is_uninformed,
+            may_be_in_block,
             left,
             record,
             headers,
@@ -163,7 +167,8 @@ impl FlightSession {
     fn state(&self) -> Carried {
         let headers = self.headers.lock().clone();
         let is_uninformed = self.is_uninformed.load(Relaxed);
-        Carried { headers, is_uninformed, ..self.left.lock().0.clone() }
+        let may_be_in_block = self.may_be_in_block.load(Relaxed);
+        Carried { headers, is_uninformed, may_be_in_block, ..self.left.lock().0.clone() }
     }
 
     pub fn in_transaction(&self) -> bool {

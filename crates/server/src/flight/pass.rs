@@ -33,6 +33,7 @@ const HEADER: &str = "header ";
 const OBEYED_HEADER: &str = "obeyed header ";
 const FIRST_VALUES: &str = "first values";
 const UNINFORMED: &str = "not told of transactions";
+const MAY_BE_IN_BLOCK: &str = "may have begun a transaction";
 const VERSION: &str = "pass version";
 
 /// Where a pass stands among the records of its login.
@@ -63,6 +64,8 @@ pub struct Carried {
     pub has_lost_settings: bool,
     /// The client has never been told that the server has transactions.
     pub is_uninformed: bool,
+    /// The pass is from the end of a block. The client may have begun the next, and missed that pass.
+    pub may_be_in_block: bool,
     /// The open block, with the id by which the client knows it.
     pub transaction: Option<(u64, Remains)>,
     /// That block has changes in this very session. No pass carries this.
@@ -149,6 +152,7 @@ impl Carried {
             pairs.push((TRANSACTION.into(), whole.unwrap_or_else(|| text(&remains.lost()))));
         }
         pairs.extend(self.is_uninformed.then(|| (UNINFORMED.into(), String::new())));
+        pairs.extend(self.may_be_in_block.then(|| (MAY_BE_IN_BLOCK.into(), String::new())));
         pairs.push((VERSION.into(), serde_json::to_string(&self.version).unwrap_or_default()));
         URL_SAFE_NO_PAD.encode(serde_json::to_vec(&pairs).unwrap_or_default())
     }
@@ -160,6 +164,7 @@ impl Carried {
         for (name, value) in pairs {
             match &*name {
                 TOO_LONG => carried.has_lost_settings = true,
+                MAY_BE_IN_BLOCK => carried.may_be_in_block = true,
                 UNINFORMED => carried.is_uninformed = true,
                 TRANSACTION => carried.transaction = Some(serde_json::from_str(&value).ok()?),
                 FIRST_VALUES => carried.first_values = Some(serde_json::from_str(&value).ok()?),

@@ -58,6 +58,8 @@ pub struct Delivery {
     pub interrupt: Interrupt,
     /// Cancelled once there is something to read: a page, the end or an error.
     pub begun: CancellationToken,
+    /// Earlier statements of its call have taken effect.
+    pub follows_effects: AtomicBool,
     /// Cancelled once it has had a reader.
     claimed: CancellationToken,
     owner: Owner,
@@ -118,6 +120,7 @@ impl Results {
             schema,
             interrupt,
             begun: CancellationToken::new(),
+            follows_effects: AtomicBool::default(),
             claimed: CancellationToken::new(),
             owner: owner.into(),
             turn: Mutex::default(),

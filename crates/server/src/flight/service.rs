@@ -20,7 +20,7 @@ use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::actions::ACTIONS;
-use super::call::{Call, Notes, Ran};
+use super::call::{Call, Notes, Ran, after_earlier_effects};
 use super::client::Client;
 use super::contract::{Position, ResultId, malformed, status};
 use super::flight_session::FlightSession;
@@ -87,9 +87,10 @@ impl Service {
                 let FlightSession { identity, account, .. } = &*self.flight_session;
                 let start = if has_committed { Start::Commit } else { Start::Row(0) };
                 let (results, meter) = (&self.server.results, account.meter.clone());
-                Ok(Started::Rows(
-                    results.add(identity, meter, answer, interrupt, start, numeric).await,
-                ))
+                let delivery =
+                    results.add(identity, meter, answer, interrupt, start, numeric).await;
+                delivery.follows_effects.store(self.notes.has_effects.load(Relaxed), Relaxed);
+                Ok(Started::Rows(delivery))
             }
             Outcome::Done(done) => {
                 let notice = done.notice.and_then(|it| serde_json::to_vec(&it).ok());
@@ -122,7 +123,11 @@ impl Service {
     fn call_of(&self, command: &Command, prepared: &Prepared) -> Call {
         use Command::{CommandStatementQuery, CommandStatementUpdate};
         let is_unprepared = matches!(command, CommandStatementQuery(_) | CommandStatementUpdate(_));
-        let scope = match Scope::of(prepared.transaction.as_deref()) {
+        let scope = Scope::of(prepared.transaction.as_deref());
+        if is_unprepared {
+            self.note_named(scope);
+        }
+        let scope = match scope {
             scope if is_unprepared || !self.client.is_adbc() => scope,
             Scope::Named(id) if !self.flight_session.transaction_ids.lock().contains(id) => {
                 Scope::Named(id)
@@ -134,7 +139,15 @@ impl Service {
         if matches!(scope, Scope::Unnamed) && !is_unprepared && self.client.may_omit_transaction() {
             (call.scope, call.restrictions.may_be_beside_block) = (Scope::Open, true);
         }
+        call.restrictions.may_lack_block = self.flight_session.may_be_in_block.load(Relaxed);
         call
+    }
+
+    /// For a call in which a driver names its transaction if it has one.
+    pub(super) fn note_named(&self, scope: Scope) {
+        if matches!(scope, Scope::Unnamed) {
+            self.flight_session.may_be_in_block.store(false, Relaxed);
+        }
     }
 
     /// `None` if the command holds no SQL.
@@ -269,6 +282,7 @@ impl Service {
                     if it.info == [SqlInfo::FlightSqlServerTransaction as u32]);
                 let batch = self.browse(command).await?;
                 if informs {
+                    self.flight_session.record.note_informed().await;
                     self.flight_session.is_uninformed.store(false, Relaxed);
                     self.notes.informs.store(true, Relaxed);
                 }
@@ -293,9 +307,14 @@ impl Service {
         let delivery = self.find(position).await?;
         let is_tied = confirmations.is_none() || self.flight_session.in_transaction();
         delivery.receipts.iter().for_each(|it| it.set_tied(is_tied));
+        let follows_effects = delivery.follows_effects.load(Relaxed);
+        let failure = move |error| match position.result.failure(error) {
+            error if follows_effects => after_earlier_effects(error),
+            error => error,
+        };
         let messages = results.read(delivery, position.bookmark(), confirmations);
         self.notes.read.get_or_init(|| permit);
-        Ok(messages.map_err(move |error| status(position.result.failure(error))).boxed())
+        Ok(messages.map_err(move |error| status(failure(error))).boxed())
     }
 
     async fn put(&self, incoming: Streaming<FlightData>) -> Result<Vec<u8>> {

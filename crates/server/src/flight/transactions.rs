@@ -80,6 +80,7 @@ impl Ids {
 /// Needs no catalog. ADBC calls it as a part of `commit()`, whose success must not be followed by an error.
 pub async fn begin(flight_session: &Arc<FlightSession>, is_adbc: bool) -> Result<Bytes> {
     flight_session.is_uninformed.store(false, Relaxed);
+    flight_session.may_be_in_block.store(false, Relaxed);
     let mut session = flight_session.turn().await;
     // ADBC has one at a time, so it does not know of this one.
     let is_forgotten =

@@ -125,9 +125,12 @@ impl Visit {
         if is_get && client.has_pass && !notes.informs.load(Relaxed) {
             return Ok(response);
         }
-        let carried = flight_session.carried(is_put || notes.must_record.load(Relaxed)).await;
-        if carried.is_err() && notes.ends_transaction.load(Relaxed) && client.is_adbc() {
-            transactions::bar(&flight_session).await;
+        let mut carried = flight_session.carried(is_put || notes.must_record.load(Relaxed)).await;
+        if notes.ends_transaction.load(Relaxed) && client.is_adbc() {
+            match &mut carried {
+                Ok(carried) => carried.may_be_in_block = true,
+                Err(_) => transactions::bar(&flight_session).await,
+            }
         }
         if let Some(pass) = pass(&token, &carried?).filter(|_| !(is_put && client.has_pass)) {
             response.headers_mut().insert(AUTHORIZATION, pass);

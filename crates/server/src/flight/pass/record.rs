@@ -18,6 +18,7 @@ use crate::flight::client::Client;
 
 /// A reply waits this long for the catalog's new continuity. With the old one its pass is doubted.
 const CONTINUITY_TIMEOUT: Duration = Duration::from_secs(1);
+const INFORMED_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// For each session here that has run a statement, the issuer of the pass that it was last shown.
 pub type ShownPasses = Arc<Mutex<HashMap<i64, i64>>>;
@@ -74,9 +75,11 @@ impl Record {
             is_shared: self.is_shown_elsewhere(self.parent),
             headers,
         };
-        let is_uninformed = pass.as_ref().is_none_or(|it| it.is_uninformed);
+        let is_uninformed =
+            pass.as_ref().is_none_or(|it| it.is_uninformed) && !register.is_informed;
+        let may_be_in_block = pass.as_ref().is_some_and(|it| it.may_be_in_block);
         let carried = pass.map(|it| register.resolve(&it, &found, &newcomer)).unwrap_or_default();
-        let carried = Carried { is_uninformed, ..carried };
+        let carried = Carried { is_uninformed, may_be_in_block, ..carried };
         (state.began_after, state.records) = (register.records, register.records);
         if let Some((id, Remains::Lost { is_chained: true })) = carried.transaction {
             state.began_without = Some(id);
@@ -119,6 +122,22 @@ impl Record {
         }
         state.known = Some(now.clone());
         Ok(now)
+    }
+
+    /// The driver may miss the pass of the reply that tells it of transactions. Without this record it
+    /// would then be refused writes after a reconnection, which is no reason to fail it now.
+    pub async fn note_informed(&self) {
+        let (catalog, user, session) = (self.catalog.clone(), self.user.clone(), self.session);
+        let change = |text: &str| {
+            let mut register = Register::read(text);
+            register.is_informed = true;
+            (register.text(), ())
+        };
+        // A pass from elsewhere may have been given to other drivers too.
+        if session == self.id {
+            let recording = blocking(move || catalog.record_passes(&user, session, change));
+            let _ = tokio::time::timeout(INFORMED_TIMEOUT, recording).await;
+        }
     }
 
     /// Agrees with all other connections on how the driver's block `id` ends. It is rolled back if one of

@@ -28,6 +28,9 @@ pub struct Register {
     /// How the latest of the drivers' blocks were first asked to end, by their ids.
     #[serde(default)]
     endings: VecDeque<(u64, Ending)>,
+    /// See [`Carried::is_uninformed`].
+    #[serde(default)]
+    pub is_informed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

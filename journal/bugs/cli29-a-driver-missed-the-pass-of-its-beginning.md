@@ -1,0 +1,17 @@
+# cli29: after a reconnection, ADBC could commit its prepared writes one by one
+
+**Found by** an independent test of the fix of rec3, which caused it.
+
+**How it showed.** After a restart or a cut, 27 of 2,400 idle connections kept a row that they rolled back. No call failed.
+
+**Cause.** The driver misses the pass of an action now and then. If that was `BeginTransaction`'s, it kept `EndTransaction`'s, which has no block. The beginning is not recorded, and a prepared handle names no transaction.
+
+**Fix.** The pass of an end says that a beginning may follow. A session that starts from it refuses writes with 25P02, until the driver ends a transaction, or prepares or runs a statement without one.
+
+**Not chosen.** To record each beginning. It is a part of `commit()`, which must not fail after it has committed, and a record that may be missing proves nothing.
+
+**Cost.** Those connections get one error, and so does one that reconnects just after a change to autocommit. A pass may have one more field.
+
+**Left.** A driver that turns autocommit *off*, misses that pass, and reconnects before its next call, runs a handle from before by itself. This was read, and not seen.
+
+**Test.** `test_cli29_…` in `tests/bugs/test_flight_reconnections.py`.
