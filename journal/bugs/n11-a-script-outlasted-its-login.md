@@ -11,3 +11,5 @@
 **Cost.** A reload puts `?` in the place of each password. A reload at the login form loses the text.
 
 **Tests.** `test_n11_…` in `tests/bugs/test_console_reports.py`.
+
+**Second try.** An independent test found that it held for five forms of string. A password stayed in storage inside a comment, after `U&` or `=`, and in double quotes. Those are now taken out too.

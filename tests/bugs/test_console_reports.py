@@ -215,6 +215,29 @@ def test_n11_the_tabs_storage_has_no_password_and_no_script_after_its_login(guar
     expect(editor(guarded)).to_contain_text("SELECT 'mine';ALTER USER eve password ?;")
 
 
+def test_n11_nor_a_password_that_is_mistyped_or_commented_out(console):
+    page = console("/editor")
+    spellings = ["= 'hunter2'", '"hunter2"', "U&'hunter2'"]
+    script = "".join(f"ALTER USER eve password {it};" for it in spellings)
+    run_in_editor(page, f"{script} /* CREATE USER eve PASSWORD 'a''hunter2'; */ SELECT 'mine';")
+    expect(page.get_by_role("alert")).to_be_visible()
+    assert "mine" in stored(page) and "hunter2" not in stored(page)
+
+
+def test_con16_a_burst_of_events_is_not_drawn_one_by_one(console):
+    page, count = console("/editor"), 1000
+    done = '{"event": "done", "tag": "SET", "truncated": false, "changes": false}\n'
+    page.route("**/api/sql", lambda it: it.fulfill(body=done * count + '{"event": "end"}\n'))
+    page.evaluate("""() => {
+        window.lengths = new Set();
+        const note = () => lengths.add(document.querySelectorAll(".statements li").length);
+        new MutationObserver(note).observe(document.body, {childList: true, subtree: true});
+    }""")
+    run_in_editor(page, "SELECT 1;")
+    expect(page.locator(".statements li")).to_have_count(count)
+    assert page.evaluate("lengths.size") < count / 2
+
+
 def test_con9_opening_a_query_in_the_editor_keeps_the_script_and_runs_only_the_query(console, db):
     page, script = console("/editor"), "SELECT count(*) FROM w; INSERT INTO w VALUES (1)"
     run_in_editor(page, script)

@@ -54,6 +54,10 @@ export function claimDraft(account: string) {
   if (sessionStorage.getItem(KEY) === null) saveDraft(draft);
 }
 
+/** One that the parser passes over: in a comment, or in a form that is no plain string. */
+const MISTYPED_PASSWORD =
+  /(\b(?:create|alter)\s+(?:user|role)\b[^;]{0,200}?\bpassword\b[\s=]*)(?:U&|E)?(?:(['"]).*?(?:\2|$))+/gim;
+
 /** What takes a password's place is a syntax error, so that no user gets it as their password. */
 function withoutPasswords(sql: string): string {
   if (!/password/i.test(sql)) return sql;
@@ -66,5 +70,5 @@ function withoutPasswords(sql: string): string {
       else follows = sql.slice(from, to).toLowerCase() === "password";
     },
   });
-  return kept + sql.slice(end);
+  return (kept + sql.slice(end)).replace(MISTYPED_PASSWORD, "$1?");
 }

@@ -7,6 +7,8 @@ import { Refusal, startScript } from "../api/client";
 import type { Column, Fate, Problem, Row, ScriptEvent } from "../api/types";
 
 const MOST_ROWS = 1000;
+/** A long script has thousands of events a second, and each drawing lists all of its statements. */
+const MILLISECONDS_A_DRAWING = 50;
 
 const LOST: Problem = {
   message: "The coordinator's answer did not arrive, so the script's outcome is unknown.",
@@ -53,6 +55,18 @@ function watch(watcher: () => void) {
   return () => watchers.delete(watcher);
 }
 
+let drawing: ReturnType<typeof setTimeout> | undefined;
+
+function draw() {
+  clearTimeout(drawing);
+  drawing = undefined;
+  for (const watcher of watchers) watcher();
+}
+
+function drawSoon() {
+  drawing ??= setTimeout(draw, MILLISECONDS_A_DRAWING);
+}
+
 export const useScript = () => useSyncExternalStore(watch, () => latest);
 
 export const isInDoubt = ({ problem }: Script) => problem?.sqlstate === LOST.sqlstate;
@@ -70,10 +84,10 @@ export async function runScript(sql: string): Promise<Problem | undefined> {
   const { signal } = connection;
   const abandon = () => connection.abort();
   let script = STARTED;
-  const update = (change: Partial<Script>) => {
+  const update = (change: Partial<Script>, show = draw) => {
     script = { ...script, ...change, seconds: (performance.now() - began) / 1000 };
     latest = script;
-    for (const watcher of watchers) watcher();
+    show();
   };
   const cancelled = new Promise<void>((cancel) => {
     running = { cancel, abandon };
@@ -83,7 +97,7 @@ export async function runScript(sql: string): Promise<Problem | undefined> {
   try {
     const { events, cancel } = await startScript(sql, MOST_ROWS, signal);
     cancelled.then(cancel).catch(abandon);
-    for await (const event of events) update(changeBy(event, script));
+    for await (const event of events) update(changeBy(event, script), drawSoon);
   } catch (error) {
     update({ problem: isVerdict(error) ? error.problem : LOST });
   }
