@@ -13,6 +13,7 @@ The trial of a call's constants on one value is gone. The planner keeps its long
 `tests/test_overflowing_views.py` asserted that views with the first two are not, which was the leak. Those two cases now use other conditions.
 
 **Tests.** `test_sec4_…` in `tests/bugs/test_hidden_values.py`. `sec4_…` in `executor/src/program/edge_values.rs` runs every trusted function, operator and cast on all pairs of the extreme values of 21 types,
-and fails if a listed function was never run. Aggregates and windows are not in it.
+and fails if a listed function was never run. Another runs every registered aggregate and window that a view would trust.
+It found five that fail in a sliding frame, and two that fail without an argument. Those forms are no longer trusted.
 
 **Second try.** It held in an independent test of 618 pairs of expression and type.

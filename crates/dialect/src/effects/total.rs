@@ -46,8 +46,10 @@ pub const TOTAL_FUNCTIONS: &[&str] = &[
 /// These have a result for every text, if their other arguments are positive constants.
 pub const TOTAL_GIVEN_POSITIONS: &[&str] = &["split_part", "substr"];
 
-const TOTAL_WINDOWS: &[&str] =
-    &["cume_dist", "dense_rank", "first_value", "last_value", "percent_rank", "rank", "row_number"];
+const TOTAL_WINDOWS: &[&str] = &["cume_dist", "dense_rank", "percent_rank", "rank", "row_number"];
+
+/// These fail once a value leaves their frame.
+const CANNOT_SLIDE: &[&str] = &["bit_and", "bit_or", "count_texts", "max_float", "min_float"];
 
 /// The sum of a `numeric` of up to so many digits needs more than 10^15 rows to overflow.
 const SUMMABLE_DIGITS: u8 = DECIMAL128_MAX_PRECISION - 15;
@@ -102,11 +104,15 @@ fn is_total_window(call: &WindowFunction, result: &DataType, input: &DFSchema) -
         return Ok(false);
     }
     match &call.fun {
+        other if CANNOT_SLIDE.contains(&other.name()) && !frame.start_bound.is_unbounded() => {
+            Ok(false)
+        }
         WindowFunctionDefinition::AggregateUDF(aggregate) => {
             is_total_aggregate(aggregate.name(), args, result, input)
         }
         WindowFunctionDefinition::WindowUDF(function) => Ok(match function.name() {
             "lag" | "lead" => args.iter().skip(1).take(1).all(is_positive_literal),
+            "first_value" | "last_value" => !args.is_empty(),
             name => TOTAL_WINDOWS.contains(&name),
         }),
     }

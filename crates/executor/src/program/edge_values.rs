@@ -211,14 +211,10 @@ async fn sec4_nor_does_any_aggregate_or_window_that_it_trusts() {
     for (name, values) in EDGES {
         let column = edge_values(name, values).await;
         let rows = pairs(&column, &column);
-        let nulls = rows.slice(rows.num_rows() - 1, 1);
         for sql in &queries {
             let Some(outcome) = run_if_trusted(&rows, sql).await else { continue };
             trusted += 1;
-            if let Err(error) = outcome {
-                let of_nulls = run_if_trusted(&nulls, sql).await;
-                failures.push(format!("{sql} of {name}: {error}, and of NULLs: {of_nulls:?}"));
-            }
+            failures.extend(outcome.err().map(|error| format!("{sql} of {name}: {error}")));
         }
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
