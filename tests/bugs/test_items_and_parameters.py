@@ -54,7 +54,6 @@ LEGS = "SELECT trip, s, lead(s) OVER (PARTITION BY trip) AS nxt FROM trips, unne
         ("WITH l AS ({}) SELECT count(*) FROM l a JOIN l b ON a.nxt = b.s", [(4,)]),
     ],
 )
-@pytest.mark.xfail(strict=False, reason="sql14: two readers of ordered items get 42702")
 def test_sql14_a_window_over_a_columns_items_can_be_read_again(db, sql, rows):
     assert db.execute(sql.format(LEGS)).fetchall() == rows
 
@@ -62,14 +61,12 @@ def test_sql14_a_window_over_a_columns_items_can_be_read_again(db, sql, rows):
 @pytest.mark.parametrize(
     ("end", "names"), [("", ["d3", "d6", "d1"]), ("LIMIT 1", ["d3"]), ("OFFSET 1", ["d6", "d1"])]
 )
-@pytest.mark.xfail(strict=False, reason="sql15: a subquery shuffles the items")
 def test_sql15_items_in_from_keep_their_order_past_a_subquery(db, end, names):
     sql = f"""SELECT (SELECT name FROM depots WHERE id = s)
         FROM trips, unnest(stops) s WHERE trip = 1 {end}"""
     assert [name for (name,) in db.execute(sql)] == names
 
 
-@pytest.mark.xfail(strict=False, reason="sql16: the guard does not hold")
 def test_sql16_a_guard_holds_in_the_on_of_a_subquery(db):
     sql = """SELECT (SELECT count(*) FROM depots a JOIN depots b
         ON a.id = b.id AND t.trip <> 1 AND b.id = 6 / (t.trip - 1)) FROM trips t ORDER BY trip"""
@@ -84,7 +81,6 @@ def test_sql16_a_guard_holds_in_the_on_of_a_subquery(db):
         "SELECT s FROM generate_series(0, 1) d JOIN trips ON trip / 10 = d, unnest(stops) s",
     ],
 )
-@pytest.mark.xfail(strict=False, reason="sql17: items of tied rows interleave")
 def test_sql17_the_items_of_tied_rows_stay_together(db, items):
     [(joined,)] = db.execute(f"SELECT string_agg(s::text, '') FROM ({items}) i")
     assert joined in ("361925", "925361")
@@ -97,14 +93,12 @@ def test_sql18_a_small_text_of_a_columns_items_fits(db):
     assert db.execute(sql).fetchall() == [(600_000,)]
 
 
-@pytest.mark.xfail(strict=False, reason="cli19: a twin loses its type and name")
 def test_cli19_a_twin_keeps_its_type(db):
     sql = "SELECT code = $1, count(*) FROM depots WHERE name <> $2 GROUP BY ROLLUP (1) ORDER BY 1"
     result = bound(db, sql, ["b ", "b "], [TEXT, TEXT])
     assert (result.get_value(0, 0), result.get_value(0, 1)) == (b"f", b"30")
 
 
-@pytest.mark.xfail(strict=False, reason="cli19: a twin loses its type and name")
 def test_cli19_a_twin_keeps_its_columns_name(db):
     sql = "SELECT CASE WHEN id > $1 THEN id ELSE $2 END FROM depots GROUP BY ROLLUP (1)"
     assert bound(db, sql, ["0", "0"]).fname(0) == b"case"
@@ -112,7 +106,6 @@ def test_cli19_a_twin_keeps_its_columns_name(db):
 
 @pytest.mark.usefixtures("db")
 @pytest.mark.parametrize("condition", ["agent = ANY($1)", "agent::text = ANY($1::name[])"])
-@pytest.mark.xfail(strict=False, reason="cli20: a binary name[] is refused")
 def test_cli20_an_announced_array_of_names_can_be_bound(small, condition):
     async def count():
         connection = await asyncpg.connect(small.url)
@@ -137,6 +130,5 @@ def test_cli21_a_function_of_time_decides_a_parameters_type(db):
         "SELECT {0}, count(*) FROM all_ports WHERE city <> $1 GROUP BY {0}",
     ],
 )
-@pytest.mark.xfail(strict=False, reason="cli22: an unread column causes 42P08")
 def test_cli22_a_char_column_that_is_not_read_refuses_nothing(db, sql):
     assert bound(db, sql.format("coalesce(city, $1)"), ["n/a"]).get_value(0, 0) == b"Hull"

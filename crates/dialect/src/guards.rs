@@ -89,7 +89,8 @@ pub fn guard_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
         return Ok(plan);
     }
     let guarded = plan.transform_up_with_subqueries_dyn(&mut |node| {
-        let is_correlated = matches!(node, LogicalPlan::Filter(_)) && mentions(&node, is_outer);
+        let is_correlated = matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_))
+            && mentions(&node, is_outer);
         let node = if is_correlated { map_exprs(node, guard_keys)? } else { node };
         if !mentions(&node, is_subquery) {
             return Ok(Transformed::new_transformed(node, is_correlated));

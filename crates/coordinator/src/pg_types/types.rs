@@ -154,6 +154,9 @@ impl Columns {
 
 /// The element type of an array type.
 pub fn array_element(array: &Type) -> Option<Type> {
+    if *array == Type::NAME_ARRAY {
+        return Some(Type::NAME);
+    }
     TYPES.iter().find(|(_, candidate, _)| candidate == array).map(|(scalar, ..)| scalar.clone())
 }
 

@@ -190,16 +190,8 @@ impl VisitorMut for Binder<'_> {
         texts::bind(cells, self.parameters).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
-    /// A column's name does not depend on the values.
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
-        for (item, name) in select.projection.iter_mut().zip(self.names.pop().unwrap_or_default()) {
-            if let Some(name) = name.filter(|name| item_name(item).as_ref() != Some(name))
-                && let SelectItem::UnnamedExpr(expr) = item
-            {
-                let alias = ast::Ident::with_quote('"', name);
-                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
-            }
-        }
+        restore_names(select, self.names.pop().unwrap_or_default());
         ControlFlow::Continue(())
     }
 
@@ -209,6 +201,18 @@ impl VisitorMut for Binder<'_> {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         self.bind_whole(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+}
+
+/// A column's name does not depend on the values.
+fn restore_names(select: &mut ast::Select, names: Vec<Option<String>>) {
+    for (item, name) in select.projection.iter_mut().zip(names) {
+        if let Some(name) = name.filter(|name| item_name(item).as_ref() != Some(name))
+            && let SelectItem::UnnamedExpr(expr) = item
+        {
+            let alias = ast::Ident::with_quote('"', name);
+            *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+        }
     }
 }
 

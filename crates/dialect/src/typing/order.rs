@@ -189,7 +189,9 @@ fn loses_order(plan: &LogicalPlan, moved: Moved, reader: Reader, search: Search)
         }
         _ if search.numbers_rows => return true,
         LogicalPlan::RecursiveQuery(_) => return moved >= Moved::Gathered,
-        LogicalPlan::Join(_) => return reads_rounds(plan),
+        LogicalPlan::Join(_) => {
+            return reads_rounds(plan) || moved == Moved::Joined && joins_items(plan);
+        }
         LogicalPlan::TableScan(scan) if let Some(series) = series_of(scan) => {
             // Of a series that nothing filters, only as many rows are made as its limit takes.
             return match reader {
@@ -336,7 +338,9 @@ fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<
     match plan {
         // Its copies must stay equal. If it had an order, there would be a sort above it.
         _ if computed_once(&plan).is_some() => Ok((plan, vec![])),
-        LogicalPlan::Join(join) if is_for_call || reads_rounds(&plan) => {
+        LogicalPlan::Join(join)
+            if is_for_call || reads_rounds(&plan) || is_moved && joins_items(&plan) =>
+        {
             join_with_keys(join, search)
         }
         LogicalPlan::RecursiveQuery(ref recursion) if !recursion.schema.fields().is_empty() => {
@@ -400,12 +404,17 @@ fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<
         LogicalPlan::Unnest(ref items) => {
             let (mut input, mut keys) = with_keys(take(items.input.clone()), search)?;
             match (keys.is_empty(), has_one_row(&input)) {
-                (false, _) => {}
                 (true, true) if numbers_rows || is_moved => {}
-                (true, false) if is_moved && !items.list_type_columns.is_empty() => {
+                (is_unordered, false)
+                    if is_moved
+                        && (is_unordered || may_tie(&input))
+                        && !items.list_type_columns.is_empty() =>
+                {
                     let name = key_name(input.schema(), 0);
-                    (input, keys) = with_row_ids(input, items.exec_columns[0].clone(), &name)?;
+                    (input, keys) =
+                        with_row_ids(input, keys, items.exec_columns[0].clone(), &name)?;
                 }
+                (false, _) => {}
                 (true, _) => return Ok((plan, vec![])),
             }
             let (plan, positions) =
@@ -454,13 +463,39 @@ fn order_of_window(plan: &LogicalPlan) -> Vec<SortExpr> {
     orders.max_by_key(Vec::len).unwrap_or_default()
 }
 
-/// Gives unordered rows some order. The column that is `read` is one that is needed anyway.
+/// Whether two rows can be equal in all the keys that they have.
+#[recursive::recursive]
+fn may_tie(rows: &LogicalPlan) -> bool {
+    match rows {
+        LogicalPlan::Sort(_) | LogicalPlan::RecursiveQuery(_) => true,
+        LogicalPlan::Join(_) => !joins_items(rows),
+        LogicalPlan::Unnest(_) => false,
+        _ => matches!(rows.inputs()[..], [input] if may_tie(input)),
+    }
+}
+
+/// Gives some order to the rows that the `keys` leave tied, the same for every reader that asks. The
+/// column that is `read` is one that is needed anyway.
 fn with_row_ids(
     rows: LogicalPlan,
+    mut keys: Vec<SortExpr>,
     read: Column,
     name: &Column,
 ) -> Result<(LogicalPlan, Vec<SortExpr>)> {
-    Ok(by_last_column(extend(rows, vec![named(ROW_ID.call(vec![read.into()]), name)])?, true))
+    let id = ROW_ID.call(vec![read.into()]);
+    if let LogicalPlan::Projection(select) = &rows
+        && let Some(at) = select.expr.iter().position(|it| it.clone().unalias() == id)
+    {
+        keys.push(Expr::from(select.schema.qualified_field(at)).sort(true, false));
+        return Ok((rows, keys));
+    }
+    let (rows, own) = by_last_column(extend(rows, vec![named(id, name)])?, true);
+    Ok((rows, [keys, own].concat()))
+}
+
+/// Whether it joins rows to the items of their own lists.
+fn joins_items(plan: &LogicalPlan) -> bool {
+    matches!(plan, LogicalPlan::Join(join) if unnested_by_right(join).is_some())
 }
 
 /// A column of the left side of which the right side makes a list and takes it apart.
@@ -494,14 +529,14 @@ fn join_with_keys(mut join: Join, search: Search) -> Result<(LogicalPlan, Vec<So
         (join.left, keys) = (Arc::new(left), own);
     }
     let shows_right = matches!(join.join_type, JoinType::Inner | JoinType::Left);
-    if keys.is_empty()
+    if (keys.is_empty() || search.is_moved && may_tie(&join.left))
         && shows_right
         && !right_alone
         && let Some(read) = unnested_by_right(&join)
     {
         // Under the name of the right side, it clashes with that of no other join.
         let table = join.right.schema().iter().find_map(|(table, _)| table.cloned());
-        let (left, own) = with_row_ids(take(join.left), read, &Column::new(table, KEY))?;
+        let (left, own) = with_row_ids(take(join.left), keys, read, &Column::new(table, KEY))?;
         (join.left, keys) = (Arc::new(left), own);
     }
     if right_alone || shows_right && !keys.is_empty() {

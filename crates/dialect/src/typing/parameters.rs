@@ -38,7 +38,7 @@ pub struct ParameterTypes {
     pub is_complete: bool,
     /// Whether any value may be a `char(n)`, a `name` or a `"char"`. Otherwise all texts behave alike.
     pub texts_differ: bool,
-    /// Whether any value may be a `char(n)`.
+    /// Whether any value may be a `char(n)`, other than a column that is only passed on.
     pub reads_char: bool,
     /// The placeholders whose type of text the node at hand has noted.
     noted_texts: HashSet<String>,
@@ -215,7 +215,9 @@ impl ParameterTypes {
     /// Notes what the remaining placeholders meet, now that their node is typed.
     pub(super) fn look_back_at(&mut self, typed: &Expr, schema: &DFSchema) {
         let base = base_of(typed, schema);
-        self.reads_char |= base == BaseType::Char;
+        if !matches!(typed, Expr::Column(_) | Expr::Alias(_)) {
+            self.reads_char |= base == BaseType::Char || reads_char_column(typed, schema);
+        }
         self.texts_differ |= matches!(base, BaseType::Char | BaseType::Name | BaseType::Byte);
         if let Expr::InSubquery(test) = typed
             && let Some(column) = test.subquery.subquery.schema().fields().first()
@@ -257,7 +259,13 @@ impl ParameterTypes {
         self.noted_texts.clear();
         match node {
             LogicalPlan::Filter(filter) => self.demand([&filter.predicate], &DataType::Boolean),
-            LogicalPlan::Join(join) => self.demand(&join.filter, &DataType::Boolean),
+            LogicalPlan::Join(join) => {
+                self.reads_char |= join.on.iter().any(|(left, right)| {
+                    reads_char_column(left, join.left.schema())
+                        || reads_char_column(right, join.right.schema())
+                });
+                self.demand(&join.filter, &DataType::Boolean)
+            }
             LogicalPlan::Limit(limit) => {
                 self.demand(limit.skip.iter().chain(&limit.fetch).map(|it| &**it), &DataType::Int64)
             }
@@ -284,6 +292,7 @@ impl ParameterTypes {
     /// Of the inputs of a set operation.
     pub(super) fn unify_columns(&mut self, inputs: &[Arc<LogicalPlan>]) {
         for at in 0..inputs.iter().map(|it| it.schema().fields().len()).min().unwrap_or(0) {
+            self.reads_char |= inputs.iter().any(|it| is_char(it.schema().field(at)));
             let types = inputs.iter().map(|it| it.schema().field(at).data_type());
             let known = types.filter(|it| **it != DataType::Utf8).cloned();
             let items = inputs.iter().filter_map(|input| item_of(input, at));
@@ -368,6 +377,7 @@ impl ParameterTypes {
 
     /// Types a value that is looked up in a subquery's column.
     fn look_up(&mut self, value: &Expr, column: &Field) {
+        self.reads_char |= is_char(column);
         self.note_text([value], compared_as(SqlType::of(column).base));
         self.demand([value], column.data_type());
     }
@@ -433,6 +443,14 @@ fn text_beside(operands: &[&Expr], schema: &DFSchema) -> BaseType {
     let has_open = operands.iter().any(|it| name_of(it).is_some());
     let others = operands.iter().filter(|it| has_open && name_of(it).is_none());
     common_text(others.filter_map(|it| type_of(it, schema).ok()))
+}
+
+fn is_char(column: &Field) -> bool {
+    SqlType::of(column).base == BaseType::Char
+}
+
+fn reads_char_column(expr: &Expr, schema: &DFSchema) -> bool {
+    expr.column_refs().into_iter().any(|it| base_of(&it.clone().into(), schema) == BaseType::Char)
 }
 
 fn item_of(select: &LogicalPlan, at: usize) -> Option<&Expr> {

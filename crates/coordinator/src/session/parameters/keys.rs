@@ -5,11 +5,13 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, GroupByExpr, VisitorMut};
+use datafusion::sql::sqlparser::ast::{
+    self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, VisitorMut,
+};
 use pivotwell_dialect::{NAMED_CAST, call, folded, item_name};
-use pivotwell_visit::{Visit, VisitMut, visit_expressions, visit_expressions_mut};
+use pivotwell_visit::{Visit, VisitMut, visit_expressions};
 
-use super::{Parameter, index, placeholder};
+use super::{Parameter, index, placeholder, restore_names};
 
 pub fn tell_apart(query: &mut ast::Query, parameters: &[Parameter]) {
     let mut keys = InKeys::default();
@@ -20,13 +22,50 @@ pub fn tell_apart(query: &mut ast::Query, parameters: &[Parameter]) {
     if keys.0.is_empty() {
         return;
     }
-    let _ = visit_expressions_mut(query, |expr| {
-        if let Some(at) = placeholder(expr).and_then(index).filter(|at| keys.0.contains(at)) {
+    let _ = query.visit(&mut Numbering { twins: keys.0, names: Vec::new() });
+}
+
+/// The operand without its brackets, and without the number that tells it from a twin.
+pub fn unnumbered(mut operand: &mut Expr) -> Option<&mut Expr> {
+    while let Expr::Nested(inner) = operand {
+        operand = inner;
+    }
+    let Expr::Function(function) = operand else { return Some(operand) };
+    let FunctionArguments::List(list) = &mut function.args else { return None };
+    match list.args.first_mut()? {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => {
+            (function.name.to_string().trim_matches('"') == NAMED_CAST.name()).then_some(value)
+        }
+        _ => None,
+    }
+}
+
+struct Numbering {
+    twins: BTreeSet<usize>,
+    /// Of the columns of each `SELECT` that is being visited, as it was written.
+    names: Vec<Vec<Option<String>>>,
+}
+
+impl VisitorMut for Numbering {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        self.names.push(select.projection.iter().map(item_name).collect());
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        restore_names(select, self.names.pop().unwrap_or_default());
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if let Some(at) = placeholder(expr).and_then(index).filter(|at| self.twins.contains(at)) {
             let number = Expr::value(ast::Value::Number(at.to_string(), false));
             *expr = call(NAMED_CAST.name(), vec![expr.clone(), number]);
         }
-        ControlFlow::<()>::Continue(())
-    });
+        ControlFlow::Continue(())
+    }
 }
 
 /// The parameters in the keys of each `SELECT` that has grouping sets.

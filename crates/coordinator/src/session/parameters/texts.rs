@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast::{
 use pivotwell_dialect::{BaseType, typed_as};
 use pivotwell_protocol::Result;
 
-use super::{Parameter, Value, cast, parameter};
+use super::{Parameter, Value, cast, keys, parameter};
 
 /// The functions whose arguments meet in one type, and `grouping`, whose arguments repeat keys.
 const CHOICES: [&str; 10] = [
@@ -71,10 +71,7 @@ pub fn bind_open_list(test: &mut Expr, parameters: &[Parameter]) -> Result<()> {
 
 /// Binds those of the `operands` that are parameters of text.
 pub fn bind(operands: Vec<&mut Expr>, parameters: &[Parameter]) -> Result<()> {
-    for mut operand in operands {
-        while let Expr::Nested(inner) = operand {
-            operand = inner;
-        }
+    for operand in operands.into_iter().filter_map(keys::unnumbered) {
         if let Some(bound) = parameter(operand, parameters)?
             && bound.data_type.as_ref().is_some_and(|it| it.is_string())
         {
