@@ -13,3 +13,9 @@
 **Test.** `test_k77_…` in `tests/bugs/test_arrow_java.py`.
 
 **Second try.** Only by reading, and by its tests on both driver versions. Nothing was found.
+
+**Fix, of the zone.** An independent test of the known issues bound an instant from a JVM in Berlin, and found no row. The driver sends only the clock's reading, and no header names its zone. So no server can know the instant.
+A `timestamptz` parameter from this driver is now refused with 0A000 until the session has named a zone. The handle of a prepared statement remembers which parameters those are.
+Version 18.3 is told from other Java clients by a cookie, which only it returns.
+
+**Cost.** A program on a UTC JVM must add `timezone=UTC` to its URL, or its user needs `ALTER USER … SET timezone`. What the driver drops before it sends is in [k81](k81-jdbc-converts-values.md).

@@ -272,16 +272,40 @@ def test_k79_a_java_client_that_sends_transactions_has_them_whole(java, db, logi
 
 
 @each_jdbc
-@known_issue(
-    "k77: the JDBC driver binds an instant as its JVM's clock", fails_with="AssertionError"
-)
-def test_k77_a_bound_instant_is_found_from_a_jvm_in_another_zone(jdbc):
-    body = """
+def test_k77_an_instant_is_bound_only_if_the_url_names_the_zone(jdbc):
+    body = """attempt(() -> {
         var bound = c.prepareStatement("SELECT timestamptz '2024-03-01 10:00Z' = ?");
         bound.setTimestamp(1, Timestamp.from(java.time.Instant.parse("2024-03-01T10:00:00Z")));
         for (var rows = bound.executeQuery(); rows.next(); ) System.out.println(rows.getBoolean(1));
-    """
-    assert jdbc(body, OPT_IN, "Europe/Berlin") == ["true"]
+    });"""
+    (refusal,) = jdbc(body, "", "Europe/Berlin")
+    assert "0A000" in refusal and "timezone=" in refusal
+    assert jdbc(body, "&timezone=Europe/Berlin", "Europe/Berlin") == ["true", "ok"]
+
+
+def found_by(jdbc, column: str, setters: list[str]) -> list[str]:
+    return jdbc(
+        f'var bound = c.prepareStatement("SELECT count(*) FROM t WHERE {column} = ?");'
+        + "".join(
+            f"""bound.{setter};
+            for (var rows = bound.executeQuery(); rows.next(); )
+                System.out.println(rows.getInt(1));"""
+            for setter in setters
+        )
+    )
+
+
+@pytest.mark.parametrize("version", ["19.0.0"])
+@pytest.mark.parametrize("column", ["a", "a::smallint", "a::real"])
+def test_k81_a_number_is_not_cut_to_its_parameters_type(jdbc, db, column):
+    setters = ["setInt(1, 1)", "setLong(1, 4294967297L)", "setDouble(1, 1.00000001)"]
+    assert found_by(jdbc, column, [*setters, "setNull(1, Types.INTEGER)"]) == ["1", "0", "0", "0"]
+
+
+@each_jdbc
+@known_issue("k81: the JDBC driver cuts a fraction to a bigint", fails_with="AssertionError.*'1'")
+def test_k81_a_fraction_is_not_cut_to_a_bigint(jdbc, db):
+    assert found_by(jdbc, "a::bigint", ["setDouble(1, 1.7)"]) == ["0"]
 
 
 def test_cli5_calls_that_share_a_java_client_keep_to_their_own_transactions(java, db):

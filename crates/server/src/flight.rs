@@ -24,6 +24,7 @@ mod pass;
 mod prepared;
 mod results;
 mod service;
+mod stand_ins;
 mod transactions;
 mod visit;
 

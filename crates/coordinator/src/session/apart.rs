@@ -95,6 +95,10 @@ impl Session {
         self.variables.allows_jdbc_writes()
     }
 
+    pub fn has_named_zone(&self) -> bool {
+        self.variables.has_named_zone()
+    }
+
     pub fn arrow_numeric(&self) -> super::ArrowNumeric {
         self.variables.arrow_numeric
     }

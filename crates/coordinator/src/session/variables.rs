@@ -398,6 +398,10 @@ impl Variables {
         REPORTED.iter().filter_map(|name| self.show(name).ok())
     }
 
+    pub fn has_named_zone(&self) -> bool {
+        self.time_zone.is_some()
+    }
+
     pub fn time_zone(&self) -> Zone {
         self.time_zone.as_deref().and_then(Zone::named).unwrap_or_default()
     }

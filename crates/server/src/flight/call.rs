@@ -168,6 +168,7 @@ impl Call {
         let mut outcome = Outcome::Done(Done::default());
         let statements = session.parse_with_marks(sql).await?;
         self.restrictions.check_writes(session, &statements)?;
+        self.restrictions.check_zone(session)?;
         let wanted = parameters_of(&statements);
         if parameters.len() != wanted {
             let given = parameters.len();

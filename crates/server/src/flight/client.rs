@@ -1,19 +1,23 @@
 //! What a call's headers say about its client, and what that client cannot be trusted with.
 //!
-//! Arrow's JDBC driver needs two precautions. It binds every time in milliseconds, whatever unit the
-//! parameter has. And it sends no `commit()`, no `rollback()` and no count for a batch without
-//! parameters, so its writes can differ from what its program asked for.
+//! Arrow's JDBC driver needs three precautions. It binds every time as its JVM's clock in milliseconds,
+//! whatever type the parameter has. It [cuts a number](super::stand_ins) to that type. And it sends no
+//! `commit()`, no `rollback()` and no count for a batch without parameters,
+//! so its writes can differ from what its program asked for.
 
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, TimeUnit};
-use hyper::header::{HeaderMap, USER_AGENT};
+use hyper::header::{COOKIE, HeaderMap, HeaderValue, SET_COOKIE, USER_AGENT};
 use pivotwell_coordinator::session::{JDBC_WRITES, Statement, lost_transaction};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::contract::USER_HEADER;
 use super::flight_session::Turn;
 use super::pass::Carried;
+
+/// Arrow's JDBC driver always returns cookies. The other Java clients do not, unless set up to.
+const PROBE_COOKIE: &str = "pivotwell-cookies=on";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Library {
@@ -32,6 +36,7 @@ enum Library {
 #[derive(Clone, Copy)]
 pub struct Client {
     library: Library,
+    returns_cookies: bool,
     /// Without a pass, its next connection cannot be told from a new client's.
     pub has_pass: bool,
     /// Whether the pass is from a reply inside a transaction.
@@ -45,6 +50,8 @@ pub struct Restrictions {
     pub is_stateless: bool,
     /// Write, unless the session has opted in.
     may_be_jdbc: bool,
+    /// Run at all, unless the session has named a time zone.
+    pub needs_zone: bool,
     /// Write at all.
     ignores_rollbacks: bool,
     /// Write in a driver's block, or end it, since it may not be meant for that.
@@ -65,7 +72,21 @@ impl Client {
             _ => Library::Other,
         };
         let pass_has_transaction = pass.is_some_and(|it| it.transaction.is_some());
-        Self { library, has_pass: pass.is_some(), pass_has_transaction }
+        let mut cookies = headers.get_all(COOKIE).iter().filter_map(|it| it.to_str().ok());
+        let returns_cookies = cookies.any(|it| it.contains(PROBE_COOKIE));
+        Self { library, returns_cookies, has_pass: pass.is_some(), pass_has_transaction }
+    }
+
+    /// Lets the next call show whether an unnamed Java client can be the JDBC driver.
+    pub fn probe(self, reply: &mut HeaderMap) {
+        if self.library == Library::Java && !self.returns_cookies {
+            reply.append(SET_COOKIE, HeaderValue::from_static(PROBE_COOKIE));
+        }
+    }
+
+    /// Whether it binds an instant as the time on its own clock, and does not say in which zone.
+    pub fn binds_local_times(self) -> bool {
+        self.library == Library::Jdbc || self.library == Library::Java && self.returns_cookies
     }
 
     /// Many libraries repeat the pass of their login for ever, and ignore those of later replies.
@@ -105,6 +126,17 @@ impl Client {
 
     /// The type in which the client is asked to bind a parameter of type `own`.
     pub fn parameter_type(self, own: &DataType) -> DataType {
+        match own {
+            DataType::Int16 | DataType::Int32 | DataType::Float32
+                if self.library == Library::Jdbc =>
+            {
+                DataType::Float64
+            }
+            _ => self.time_type(own),
+        }
+    }
+
+    fn time_type(self, own: &DataType) -> DataType {
         use DataType::*;
         match own {
             _ if !matches!(self.library, Library::Jdbc | Library::Java) => own.clone(),
@@ -113,7 +145,7 @@ impl Client {
             Timestamp(..) => Timestamp(TimeUnit::Millisecond, None),
             Time32(_) | Time64(_) => Time32(TimeUnit::Millisecond),
             List(item) => {
-                let item = Field::clone(item).with_data_type(self.parameter_type(item.data_type()));
+                let item = Field::clone(item).with_data_type(self.time_type(item.data_type()));
                 List(Arc::new(item))
             }
             _ => own.clone(),
@@ -122,6 +154,16 @@ impl Client {
 }
 
 impl Restrictions {
+    pub fn check_zone(self, session: &Turn) -> Result<()> {
+        if !self.needs_zone || session.has_named_zone() {
+            return Ok(());
+        }
+        let message = "Arrow's JDBC driver cannot bind a timestamptz unless its URL names the JVM's time zone";
+        Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+            .with_detail("It sends the time on the JVM's clock, without an offset.")
+            .with_hint("Add that zone to the URL, as in timezone=UTC or timezone=Europe/Berlin."))
+    }
+
     /// Comes before the first statement of a text runs.
     pub fn check_writes(self, session: &Turn, text: &[Statement]) -> Result<()> {
         let is_ambiguous = self.may_be_beside_block

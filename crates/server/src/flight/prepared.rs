@@ -15,12 +15,13 @@ use super::contract::malformed;
 use super::flight_session::{FlightSession, Turn};
 use super::pages::{client_schema, schema_bytes};
 use super::parameters;
+use super::stand_ins::OwnType;
 use super::transactions::Scope;
 use pivotwell_coordinator::blocking::blocking;
 use pivotwell_coordinator::memory::bounded;
 use pivotwell_coordinator::session::{Description, Parameter};
 
-#[derive(Message)]
+#[derive(Clone, Message)]
 pub struct Prepared {
     #[prost(string, tag = "1")]
     pub sql: String,
@@ -30,11 +31,14 @@ pub struct Prepared {
     /// of that: after a reconnection the statement then fails, and does not commit by itself.
     #[prost(bytes = "bytes", optional, tag = "3")]
     pub transaction: Option<Bytes>,
+    /// Of each parameter.
+    #[prost(enumeration = "OwnType", repeated, tag = "4")]
+    pub own_types: Vec<i32>,
 }
 
 impl Prepared {
     pub fn new(sql: &str) -> Self {
-        Self { sql: sql.into(), values: Vec::new(), transaction: None }
+        Self { sql: sql.into(), ..Self::default() }
     }
 
     pub fn of_handle(handle: Bytes) -> Result<Self> {
@@ -59,7 +63,15 @@ impl Prepared {
         if !has_batches && parameters::names(&values).is_empty() {
             return Ok(vec![Vec::new()]);
         }
-        blocking(move || bounded(|| parameters::decode(&values))).await
+        let own_types: Vec<_> = self.own_types().collect();
+        blocking(move || {
+            let mut runs = bounded(|| parameters::decode(&values))?;
+            for (bound, own) in runs.iter_mut().flat_map(|run| run.iter_mut().zip(&own_types)) {
+                own.restore(bound)?;
+            }
+            Ok(runs)
+        })
+        .await
     }
 
     /// The values of a statement whose rows are wanted.
@@ -113,13 +125,15 @@ impl Prepared {
             }
             described => described?,
         };
-        let fields = parameters.into_iter().filter_map(|it| it.data_type).zip(1..);
-        let fields = fields.map(|(kind, number)| {
-            Field::new(parameter_name(number), client.parameter_type(&kind), true)
-        });
-        let parameters = Schema::new(fields.collect::<Vec<_>>());
+        let (mut prepared, mut fields) = (self.clone(), Vec::new());
+        for (own, number) in parameters.into_iter().filter_map(|it| it.data_type).zip(1..) {
+            let described = client.parameter_type(&own);
+            prepared.push_own_types(OwnType::of(&own, &described));
+            fields.push(Field::new(parameter_name(number), described, true));
+        }
+        let parameters = Schema::new(fields);
         Ok(ActionCreatePreparedStatementResult {
-            prepared_statement_handle: self.handle(),
+            prepared_statement_handle: prepared.handle(),
             dataset_schema: schema_bytes(&client_schema(
                 &columns.unwrap_or(no_columns()),
                 flight_session.arrow_numeric(),

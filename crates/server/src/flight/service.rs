@@ -27,6 +27,7 @@ use super::flight_session::FlightSession;
 use super::pages::{client_schema, message, schema_bytes, schema_message};
 use super::prepared::{Prepared, no_columns};
 use super::results::{Confirmations, Delivery, Start};
+use super::stand_ins::OwnType;
 use super::transactions::Scope;
 use super::{READS_AT_ONCE, Server, metadata, outgoing, parameters};
 use pivotwell_coordinator::listener::{Peer, is_local};
@@ -135,7 +136,11 @@ impl Service {
             _ => Scope::Open,
         };
         // Arrow's JDBC driver prepares every statement, and binds the columns that it was told of.
-        let mut call = self.call(scope, is_unprepared || prepared.binds_own_columns());
+        let is_unlike_jdbc = is_unprepared || prepared.binds_own_columns();
+        let mut call = self.call(scope, is_unlike_jdbc);
+        call.restrictions.needs_zone = !is_unlike_jdbc
+            && self.client.binds_local_times()
+            && prepared.own_types().any(|it| it == OwnType::Instant);
         if matches!(scope, Scope::Unnamed) && !is_unprepared && self.client.may_omit_transaction() {
             (call.scope, call.restrictions.may_be_beside_block) = (Scope::Open, true);
         }

@@ -115,6 +115,7 @@ impl Visit {
         for permit in notes.read.get().into_iter().chain([&place]) {
             response = response.map(|body| Body::new(Permitted(body, permit.clone())));
         }
+        client.probe(response.headers_mut());
         // A message that is too long is refused before the service sees it.
         if Status::from_header_map(response.headers())
             .is_some_and(|it| it.code() == Code::OutOfRange)
