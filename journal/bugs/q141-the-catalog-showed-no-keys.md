@@ -23,3 +23,7 @@ which is not understood gets an error, where it got no rows.
 - Left: `SELECT *` prints a vector as an array. `pg_index_column_has_property`, `pg_stat_user_indexes`, `tableoid` and `xmin` are missing, and `pg_get_indexdef` of each subscript in an `ARRAY(SELECT …)` is refused.
 
 `tests/clients/test_key_queries.py` has each kind.
+
+**Fix, of the wrong answers that were left.** A layout now ends with the names that `CONSTRAINT` gave its keys, and the catalog and Flight SQL show them. Older layouts are read without, and keep the default names.
+A vector that reaches the client through a `*`, a renamed column or a `UNION` is found in the plan, and printed with spaces. The tests are `test_q141_…` in that file, and `q141_…` in the catalog.
+The four missing pieces of the catalog are still clear errors.

@@ -46,11 +46,21 @@ def test_an_index_is_read_as_in_postgresql(agree, sql):
     agree(sql)
 
 
-@known_issue(
-    "through a *, a vector of pg_index is printed as an array", fails_with="AssertionError"
+@cases(
+    derived=f"SELECT * FROM (SELECT indkey FROM {PRIMARY}) s",
+    renamed=f"WITH w (k) AS (SELECT indoption FROM {PRIMARY}) SELECT DISTINCT k FROM w LIMIT 1",
+    united=f"SELECT indkey FROM {PRIMARY} UNION ALL SELECT indkey FROM {PRIMARY}",
+    array=f"SELECT * FROM (SELECT indkey, conkey FROM pg_constraint, {PRIMARY} "
+    "AND conindid = indexrelid) s",
 )
-def test_a_star_prints_a_vector_with_spaces(agree):
-    agree(f"SELECT * FROM (SELECT indkey FROM {PRIMARY}) s")
+def test_q141_a_vector_is_printed_with_spaces(agree, sql):
+    agree(sql)
+
+
+def test_q141_a_key_has_the_name_that_it_was_given(agree):
+    agree("""SELECT constraint_name::text, constraint_type::text
+        FROM information_schema.table_constraints
+        WHERE table_name = 'named' AND constraint_type <> 'CHECK' ORDER BY 1""")
 
 
 @known_issue(

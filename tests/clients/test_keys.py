@@ -21,7 +21,9 @@ TABLES = """
         e int DEFAULT abs(1), PRIMARY KEY (c, "B b"), UNIQUE (e, d));
     CREATE TABLE unkeyed (id int NOT NULL UNIQUE);
     CREATE TABLE clash_pkey (id int);
-    CREATE TABLE clash (id int PRIMARY KEY)
+    CREATE TABLE clash (id int PRIMARY KEY);
+    CREATE TABLE named (a int CONSTRAINT "First" UNIQUE, b int, c int UNIQUE,
+        CONSTRAINT My_Key PRIMARY KEY (b), CONSTRAINT pair UNIQUE (a, b))
 """
 OURS = "IN ('keyed', 'unkeyed', 'clash')"
 
@@ -117,6 +119,7 @@ def test_flight_sql_lists_a_primary_key(own_cluster):
     with own_cluster.connect() as connection:
         connection.execute(TABLES)
     assert listed("keyed") == [("c", 1, "keyed_pkey"), ("B b", 2, "keyed_pkey")]
+    assert listed("named") == [("b", 1, "my_key")]
     assert listed("unkeyed") == listed("missing") == []
 
 

@@ -79,6 +79,8 @@ pub struct Constraints {
     pub conversions: Box<Conversions>,
     /// The position of the primary key among the `keys`.
     pub primary: Option<u32>,
+    /// What `CONSTRAINT` calls each of the `keys`. An older table has none.
+    pub key_names: Vec<Option<String>>,
 }
 
 /// How the values that are given become those that are stored.
@@ -237,13 +239,15 @@ pub(crate) fn read_layout(copies: usize, encoded: &[u8]) -> postcard::Result<Lay
     let ((keys, lengths), rest): ((Vec<Vec<usize>>, _), _) = next(rest)?;
     let (conversions, rest) = next(rest)?;
     // An older row does not say which key is primary. The first that allows no NULL behaves as one.
-    let primary = match rest {
+    let (primary, rest) = match rest {
         [] => {
-            (0..).zip(&keys).find(|key| key.1.iter().all(|&at| rules[at].required)).map(|it| it.0)
+            let first = (0..).zip(&keys).find(|key| key.1.iter().all(|&at| rules[at].required));
+            (first.map(|it| it.0), rest)
         }
-        rest => postcard::from_bytes(rest)?,
+        rest => postcard::take_from_bytes(rest)?,
     };
-    let constraints = Constraints { keys, lengths, conversions, primary };
+    let (key_names, _) = next(rest)?;
+    let constraints = Constraints { keys, lengths, conversions, primary, key_names };
     Ok(Layout { copies, rules, constraints })
 }
 

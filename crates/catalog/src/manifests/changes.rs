@@ -14,7 +14,7 @@ use crate::{Catalog, Durability, Statistics, Table, TableDefinition, Transaction
 pub enum Change {
     Create {
         definition: TableDefinition,
-        layout: Layout,
+        layout: Box<Layout>,
         replace: bool,
         /// The statement names no `copies`, so it may replace no table that has more than the layout.
         keeps_copies: bool,
@@ -76,7 +76,7 @@ impl Catalog {
                 let table = self.new_table(definition, Statistics::default())?;
                 edits.push(Edit::CreateTable {
                     table: table.clone(),
-                    layout: Some(layout),
+                    layout: Some(*layout),
                     replace,
                 });
                 table

@@ -59,7 +59,7 @@ fn with_table(location: &str) -> (Catalog, Arc<crate::Table>) {
     let layout = Layout { copies: 1, rules: vec![ColumnRule::default()], ..Layout::default() };
     commit(
         &catalog,
-        Change::Create { definition, layout, replace: false, keeps_copies: false },
+        Change::Create { definition, layout: layout.into(), replace: false, keeps_copies: false },
         &[1, 2],
     )
     .unwrap();
@@ -236,4 +236,15 @@ fn a_layout_that_names_no_primary_key_takes_its_first_key_without_nulls() {
     let constraints = Constraints { keys, lengths, ..Constraints::default() };
     let newer = encode(&(&rules, &constraints)).unwrap();
     assert_eq!(read_layout(1, &newer).unwrap().constraints, constraints);
+}
+
+#[test]
+fn q141_a_layout_is_read_with_the_names_of_its_keys_or_without() {
+    let (rules, keys) = (vec![ColumnRule::default()], vec![vec![0_usize]]);
+    let mut own = Constraints { keys, primary: Some(0), ..Constraints::default() };
+    let older = encode(&(&rules, &own.keys, &own.lengths, &own.conversions, own.primary)).unwrap();
+    assert_eq!(read_layout(1, &older).unwrap().constraints, own);
+
+    own.key_names = vec![Some("my_key".into())];
+    assert_eq!(read_layout(1, &encode(&(&rules, &own)).unwrap()).unwrap().constraints, own);
 }

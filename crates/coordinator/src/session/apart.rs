@@ -27,6 +27,8 @@ pub struct Relation {
     pub columns: SchemaRef,
     /// The positions of its columns.
     pub primary_key: Vec<usize>,
+    /// If it was given one.
+    pub key_name: Option<String>,
 }
 
 impl LatestQuery {
@@ -142,12 +144,23 @@ impl Engine {
                         (table.table_type() == TableType::View, table.schema());
                     let stored = tables.catalog().table(&name).filter(|_| schema == SCHEMA);
                     let layout = stored.map(|it| tables.catalog().layout(&it)).transpose()?;
-                    let primary_key =
-                        layout.flatten().and_then(|Layout { constraints, .. }| {
-                            constraints.keys.get(constraints.primary? as usize).cloned()
-                        });
-                    let (schema, primary_key) = (schema.clone(), primary_key.unwrap_or_default());
-                    relations.push(Relation { schema, name, is_view, columns, primary_key });
+                    let key = layout.flatten().and_then(|Layout { constraints, .. }| {
+                        let at = constraints.primary? as usize;
+                        Some((
+                            constraints.keys.get(at)?.clone(),
+                            constraints.key_names.get(at).cloned().flatten(),
+                        ))
+                    });
+                    let (schema, (primary_key, key_name)) =
+                        (schema.clone(), key.unwrap_or_default());
+                    relations.push(Relation {
+                        schema,
+                        name,
+                        is_view,
+                        columns,
+                        primary_key,
+                        key_name,
+                    });
                 }
             }
             for (name, SentSchema(columns)) in views {
@@ -158,6 +171,7 @@ impl Engine {
                         is_view: true,
                         columns,
                         primary_key: Vec::new(),
+                        key_name: None,
                     });
                 }
             }

@@ -35,6 +35,7 @@ pub use self::functions::{SET_CONFIG, acts};
 pub use self::rewrite::{Named, fold_settings, rewrite};
 use self::snapshot::Snapshot;
 pub use self::snapshot::{Assignment, Viewer};
+pub use self::vectors::print_vectors;
 use super::host::Host;
 
 const PG_CATALOG: &str = "pg_catalog";

@@ -153,9 +153,12 @@ impl Planning {
         let restore = |write: SentWrite, tables: &TableServer| {
             let SentWrite { creates, layout, rows, if_not_exists, views } = write;
             let change = match creates {
-                Some(NewTable { definition, replace, keeps_copies }) => {
-                    Change::Create { definition, layout: layout.clone(), replace, keeps_copies }
-                }
+                Some(NewTable { definition, replace, keeps_copies }) => Change::Create {
+                    definition,
+                    layout: layout.clone().into(),
+                    replace,
+                    keeps_copies,
+                },
                 None => Change::Append(tables.written()?),
             };
             let rows = rows.map(|rows| tables.restore(rows)).transpose()?;

@@ -159,7 +159,8 @@ fn primary_keys(tables: impl Iterator<Item = Relation>) -> Result<RecordBatch, F
     let (mut texts, mut sequence) = (Vec::new(), Vec::new());
     for table in tables {
         for (&at, place) in table.primary_key.iter().zip(1..) {
-            let (column, key) = (table.columns.field(at).name(), format!("{}_pkey", table.name));
+            let column = table.columns.field(at).name();
+            let key = table.key_name.clone().unwrap_or_else(|| format!("{}_pkey", table.name));
             texts.push([CATALOG, &table.schema, &table.name, column, &key].map(str::to_owned));
             sequence.push(place);
         }

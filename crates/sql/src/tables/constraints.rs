@@ -15,8 +15,7 @@ use itertools::Itertools;
 use pivotwell_dialect::{CHECK_UNIQUE, folded};
 use pivotwell_protocol::{Error, Result, SqlState};
 
-/// The keys, and the positions of the primary key's columns.
-pub fn of(create: &CreateTable) -> Result<(Vec<Vec<usize>>, Vec<usize>)> {
+pub fn of(create: &CreateTable) -> Result<Keys> {
     let position = |key: &IndexColumn| {
         let ast::Expr::Identifier(name) = &key.column.expr else {
             return Err(Error::unsupported("an expression in a key"));
@@ -32,8 +31,8 @@ pub fn of(create: &CreateTable) -> Result<(Vec<Vec<usize>>, Vec<usize>)> {
     for (at, column) in create.columns.iter().enumerate() {
         for option in &column.options {
             match &option.option {
-                ColumnOption::PrimaryKey(key) => keys.add_primary(key, vec![at]),
-                ColumnOption::Unique(key) => keys.add_unique(key, vec![at])?,
+                ColumnOption::PrimaryKey(key) => keys.add_primary(key, &option.name, vec![at]),
+                ColumnOption::Unique(key) => keys.add_unique(key, &option.name, vec![at])?,
                 ColumnOption::ForeignKey(key) => check_foreign(key)?,
                 _ => {}
             }
@@ -42,36 +41,63 @@ pub fn of(create: &CreateTable) -> Result<(Vec<Vec<usize>>, Vec<usize>)> {
     for constraint in &create.constraints {
         match constraint {
             TableConstraint::PrimaryKey(key) => {
-                keys.add_primary(key, key.columns.iter().map(position).try_collect()?)
+                keys.add_primary(key, &key.name, key.columns.iter().map(position).try_collect()?)
             }
             TableConstraint::Unique(key) => {
-                keys.add_unique(key, key.columns.iter().map(position).try_collect()?)?
+                keys.add_unique(key, &key.name, key.columns.iter().map(position).try_collect()?)?
             }
             TableConstraint::ForeignKey(key) => check_foreign(key)?,
             other => return Err(Error::unsupported(format!("the constraint {other}"))),
         }
     }
-    Ok((keys.unique.into_iter().unique().collect(), keys.primary))
+    Ok(keys)
 }
 
 #[derive(Default)]
-struct Keys {
-    unique: Vec<Vec<usize>>,
-    primary: Vec<usize>,
+pub struct Keys {
+    /// The positions of each enforced key's columns, and its name.
+    pub unique: Vec<(Vec<usize>, Option<String>)>,
+    /// The positions of the primary key's columns.
+    pub primary: Vec<usize>,
 }
 
 impl Keys {
-    fn add_primary(&mut self, key: &ast::PrimaryKeyConstraint, columns: Vec<usize>) {
+    fn add_primary(
+        &mut self,
+        key: &ast::PrimaryKeyConstraint,
+        name: &Option<ast::Ident>,
+        columns: Vec<usize>,
+    ) {
         self.primary.extend(&columns);
-        self.unique.extend(is_enforced(&key.characteristics).then_some(columns));
+        if is_enforced(&key.characteristics) {
+            let own = self.name_of(columns);
+            *own = name.as_ref().map(folded).or(own.take());
+        }
     }
 
-    fn add_unique(&mut self, key: &ast::UniqueConstraint, columns: Vec<usize>) -> Result<()> {
+    fn add_unique(
+        &mut self,
+        key: &ast::UniqueConstraint,
+        name: &Option<ast::Ident>,
+        columns: Vec<usize>,
+    ) -> Result<()> {
         if key.nulls_distinct == NullsDistinctOption::NotDistinct {
             return Err(Error::unsupported("NULLS NOT DISTINCT"));
         }
-        self.unique.extend(is_enforced(&key.characteristics).then_some(columns));
+        if is_enforced(&key.characteristics) {
+            let own = self.name_of(columns);
+            *own = own.take().or(name.as_ref().map(folded));
+        }
         Ok(())
+    }
+
+    /// Adds the key, unless it has been given already.
+    fn name_of(&mut self, columns: Vec<usize>) -> &mut Option<String> {
+        let at = self.unique.iter().position(|it| it.0 == columns).unwrap_or_else(|| {
+            self.unique.push((columns, None));
+            self.unique.len() - 1
+        });
+        &mut self.unique[at].1
     }
 }
 

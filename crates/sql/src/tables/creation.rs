@@ -15,6 +15,7 @@ use pivotwell_dialect::{
 };
 use pivotwell_protocol::{Error, Result, SqlState};
 
+use super::constraints::Keys;
 use super::ddl::{count, parse_name};
 use super::defaults::Written;
 use super::schema::column_type;
@@ -31,6 +32,7 @@ pub struct Creation {
     /// Those that the statement lists, if it does.
     columns: Vec<(String, ColumnRule)>,
     keys: Vec<Vec<usize>>,
+    key_names: Vec<Option<String>>,
     /// The position of the primary key among them.
     primary: Option<u32>,
     origin: String,
@@ -50,7 +52,8 @@ impl Creation {
     /// `text` is that of the statement, and `origin` says where and when it was written.
     pub fn of(mut create: CreateTable, text: &str, origin: &str) -> Result<(Self, Source)> {
         check_clauses(&create)?;
-        let (keys, primary_key) = super::constraints::of(&create)?;
+        let Keys { unique, primary: primary_key } = super::constraints::of(&create)?;
+        let (keys, key_names): (Vec<_>, _) = unique.into_iter().unzip();
         let mut written = Written::new(text)?;
         let columns = create.columns.iter().enumerate().map(|(position, column)| {
             let (name, mut rule) = (folded(&column.name), rule(column, &mut written)?);
@@ -65,6 +68,7 @@ impl Creation {
             columns: columns.collect::<Result<_>>()?,
             primary: keys.iter().position(|key| *key == primary_key).map(|at| at as u32),
             keys,
+            key_names,
             origin: origin.into(),
         };
         let listed = Some(&create.columns).filter(|columns| !columns.is_empty());
@@ -96,6 +100,7 @@ impl Creation {
         let mut constraints = Constraints {
             keys: self.keys.clone(),
             primary: self.primary,
+            key_names: self.key_names.clone(),
             ..Constraints::default()
         };
         constraints.conversions.zone = Some(self.origin.clone());

@@ -127,7 +127,9 @@ impl Snapshot {
             let is_primary = constraints.primary == Some(position);
             let key = Key { table, columns: columns.clone(), is_primary };
             let of_table = &self.relations[&table];
-            let (namespace, stem) = (of_table.namespace, key.name(of_table));
+            let given = constraints.key_names.get(position as usize).cloned().flatten();
+            let (namespace, stem) =
+                (of_table.namespace, given.unwrap_or_else(|| key.name(of_table)));
             let schema = of_table.schema.project(columns).map_err(Error::internal)?;
             let is_free = |name: &String| self.relations.values().all(|it| it.name != *name);
             let mut names = once(stem.clone()).chain((1..).map(|number| format!("{stem}{number}")));

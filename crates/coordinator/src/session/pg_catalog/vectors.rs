@@ -5,14 +5,17 @@
 
 use std::ops::ControlFlow;
 
+use datafusion::functions_nested::expr_fn::array_to_string;
+use datafusion::logical_expr::{LogicalPlan, Projection, lit};
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr,
     FunctionArguments, Query, Select, SelectItem, Subscript, Value, Visitor,
 };
-use pivotwell_dialect::{call, folded, table_name};
+use pivotwell_dialect::{call, folded, table_name, to_error};
+use pivotwell_protocol::Result;
 use pivotwell_visit::{Visit, visit_expressions_mut};
 
-use super::INFORMATION_SCHEMA;
+use super::{INFORMATION_SCHEMA, PG_CATALOG};
 
 pub const VECTORS: [&str; 4] = ["indkey", "indoption", "indclass", "indcollation"];
 const YIELD_SUBSCRIPTS: [&str; 4] =
@@ -32,6 +35,46 @@ fn column_name(expr: &Expr) -> Option<String> {
 pub fn printed(expr: &Expr) -> Option<Expr> {
     let is_vector = VECTORS.contains(&&*column_name(expr)?);
     is_vector.then(|| call("array_to_string", vec![expr.clone(), text(" ")]))
+}
+
+/// Prints the vectors that reach the client without being named, as through a `*` or a `UNION`.
+pub fn print_vectors(query: LogicalPlan) -> Result<LogicalPlan> {
+    let are_vectors =
+        Vec::from_iter((0..query.schema().fields().len()).map(|at| is_vector(&query, at)));
+    if !are_vectors.contains(&true) {
+        return Ok(query);
+    }
+    let items = query.schema().columns().into_iter().zip(are_vectors).map(|(column, is_vector)| {
+        match is_vector {
+            true => array_to_string(column.clone().into(), lit(" "))
+                .alias_qualified(column.relation, column.name),
+            false => column.into(),
+        }
+    });
+    Projection::try_new(items.collect(), query.into())
+        .map(LogicalPlan::Projection)
+        .map_err(to_error)
+}
+
+#[recursive::recursive]
+fn is_vector(rows: &LogicalPlan, at: usize) -> bool {
+    let column = match rows {
+        _ if !rows.schema().field(at).data_type().is_nested() => return false,
+        LogicalPlan::TableScan(scan) => {
+            return scan.table_name.schema() == Some(PG_CATALOG)
+                && VECTORS.contains(&rows.schema().field(at).name().as_str());
+        }
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
+            return rows.inputs().iter().all(|input| is_vector(input, at));
+        }
+        LogicalPlan::Projection(select) => select.expr[at].clone().unalias().try_as_col().cloned(),
+        _ => Some(rows.schema().qualified_field(at).into()),
+    };
+    let is_source = |input: &&LogicalPlan| {
+        let at = column.as_ref().and_then(|it| input.schema().maybe_index_of_column(it));
+        at.is_some_and(|at| is_vector(input, at))
+    };
+    rows.inputs().iter().any(is_source)
 }
 
 /// The names that vectors have in a query: their own, and the aliases that its select lists give them.
