@@ -11,6 +11,9 @@ import pandas as pd
 import psycopg2
 import pytest
 import sqlalchemy as sa
+from sqlalchemy.dialects.postgresql import JSONB
+
+from tests.bugs.test_sql import outcome
 
 
 @pytest.fixture
@@ -109,3 +112,23 @@ def test_pandas_reads_a_table_and_a_query(engine):
     query = sa.text("SELECT id FROM a WHERE s = :word ORDER BY id")
     chunks = pd.read_sql(query, engine, params={"word": "ant"}, chunksize=2)
     assert [list(chunk["id"]) for chunk in chunks] == [[1, 2], [8]]
+
+
+def test_gap7_pandas_writes_a_frame_with_its_index(own_cluster):
+    engine = sa.create_engine(sa.make_url(own_cluster.url).set("postgresql+psycopg"))
+    for _ in range(2):
+        pd.DataFrame({"id": [7, 8]}).to_sql("frame", engine, if_exists="replace")
+    engine.dispose()
+    with own_cluster.connect() as db:
+        assert outcome(db, "SELECT * FROM frame ORDER BY id") == [(0, 7), (1, 8)]
+        assert outcome(db, "CREATE UNIQUE INDEX i ON frame (id)") == "0A000"
+        assert outcome(db, "CREATE INDEX i ON frame (missing)") == "42703"
+        assert outcome(db, "CREATE INDEX i ON missing (id)") == "42P01"
+
+
+def test_gap9_sqlalchemy_reads_a_nested_key_of_jsonb(engine):
+    document = sa.cast({"to": {"city": "Leeds", "stops": [4, 5]}}, JSONB)
+    to = sa.select(document.label("body")).subquery().c.body["to"]
+    with engine.connect() as connection:
+        row = connection.execute(sa.select(to["city"].astext, to["stops"][-1], to["city"][0])).one()
+    assert row == ("Leeds", 5, None)

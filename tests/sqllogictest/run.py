@@ -14,7 +14,6 @@ from tests.sqllogictest.records import Record, read
 
 #: What SQLite takes and Pivotwell refuses on purpose: its SQL, and the SQLSTATE of the refusal.
 DIFFERENCES = {
-    "there are no indexes": (r"^CREATE INDEX", "0A000"),
     "text is not compared with a number": (r"^SELECT 'hello' (NOT )?IN \(SELECT", "22P02"),
     "bytes are not compared with a number": (r"^SELECT x'303132' (NOT )?IN \(SELECT", "42883"),
 }

@@ -61,7 +61,7 @@ pub use self::conversion::{TO_TEXT, float_text, prints_differently};
 pub use self::decimal::{Computed, Decimal, Fault, MOST_DIGITS};
 pub use self::deferred::{Attempt, CHECKED};
 pub use self::float_bits::{float_bits, of_float_bits};
-pub use self::json::{JSON_JOINED, JSON_SCALAR, Json, TO_JSON};
+pub use self::json::{JSON_JOINED, JSON_SCALAR, Json, PATH as JSON_PATH, TO_JSON};
 pub use self::kinds::{
     ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, BYTE_NUMBER, DIMENSIONS, ITEMS, ITEMS_OF_KIND, TYPED,
     as_typed, cast_of_text, cut_to, has_dimensions, is_list_of_lists, with_dimensions, with_type,

@@ -24,7 +24,7 @@ impl Session {
         let surveyed = surveying.await?;
         let defining = async move {
             match statement.syntax()? {
-                Parsed::Statement(change) => drop_or_alter(&tables, &change).await,
+                Parsed::Statement(change) => change_table(&tables, &change).await,
                 _ => tables.create_external(surveyed).await.map(|()| "CREATE TABLE"),
             }
         };
@@ -49,8 +49,9 @@ impl Session {
     }
 }
 
-async fn drop_or_alter(tables: &Tables, statement: &ast::Statement) -> Result<&'static str> {
+async fn change_table(tables: &Tables, statement: &ast::Statement) -> Result<&'static str> {
     match statement {
+        ast::Statement::CreateIndex(index) => tables.check_index(index).map(|()| "CREATE INDEX"),
         ast::Statement::Drop { names, if_exists, cascade, restrict, .. } => {
             let catalog = tables.catalog();
             let existing = names.iter().filter_map(|name| public_name(name).ok());

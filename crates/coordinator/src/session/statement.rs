@@ -271,7 +271,9 @@ fn classify(parsed: Parsed) -> Result<Option<Command>> {
             }
             _ => None,
         },
-        Drop { object_type: ast::ObjectType::Table, .. } | AlterTable(_) => Some(Command::Define),
+        Drop { object_type: ast::ObjectType::Table, .. } | AlterTable(_) | CreateIndex(_) => {
+            Some(Command::Define)
+        }
         CreateTable(_) | Insert(_) => Some(Command::Write),
         Analyze(_) => Some(Command::Analyze),
         Close { cursor: ast::CloseCursor::All } => Some(Command::Close(None)),

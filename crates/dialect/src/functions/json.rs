@@ -162,7 +162,7 @@ static MEMBER: Function = LazyLock::new(|| {
 });
 
 /// `#>`
-static PATH: Function = LazyLock::new(|| {
+pub static PATH: Function = LazyLock::new(|| {
     let accepts = |types: &[DataType]| match types {
         [_, DataType::List(_) | DataType::Null] => {
             Some([only_document(&types[..1])?, vec![text_list()]].concat())

@@ -6,12 +6,12 @@ use datafusion::functions_nested::expr_fn::make_array;
 use datafusion::logical_expr::planner::{PlannerResult, RawBinaryExpr, RawFieldAccessExpr};
 use datafusion::logical_expr::{self as planned, ExprSchemable, GetFieldAccess, Operator};
 use datafusion::sql::sqlparser::ast::{AccessExpr, BinaryOperator, Expr, Subscript, Value};
-use pivotwell_protocol::Error;
+use pivotwell_protocol::{Error, SqlState};
 
 use super::exprs::call;
 use crate::functions::{
-    ANY_ITEM, CONCATENATION, INCLUDES, ITEM, JSON_JOINED, Json, SLICE, TEXT, UNTYPED, is_printed,
-    item_type,
+    ANY_ITEM, CONCATENATION, INCLUDES, ITEM, JSON_JOINED, JSON_PATH, Json, SLICE, TEXT, UNTYPED,
+    failure, is_printed, item_type,
 };
 use crate::parse::take;
 
@@ -70,6 +70,9 @@ pub fn subscript(
         _ => None,
     };
     let list = access.expr.clone();
+    if let Some(kind) = list.get_type(schema).ok().and_then(|it| Json::of(&it)) {
+        return member(access, kind, schema).map(PlannerResult::Planned);
+    }
     // As in an assignment, a fraction is rounded.
     let whole = |position: &planned::Expr| match position.get_type(schema) {
         Ok(own) if own.is_decimal() || own.is_floating() => {
@@ -88,6 +91,19 @@ pub fn subscript(
         }
         GetFieldAccess::ListRange { .. } => PlannerResult::Original(access),
     })
+}
+
+/// A subscript of `jsonb` is a path of one step.
+fn member(access: RawFieldAccessExpr, kind: Json, schema: &DFSchema) -> Result<planned::Expr> {
+    let is_key = |it: DataType| it.is_string() || it.is_integer() || it.is_null();
+    let refusal = |message| Err(failure(SqlState::DATATYPE_MISMATCH, message));
+    let key = match access.field_access {
+        _ if kind == Json::Text => return refusal("json has no subscripts, but jsonb has"),
+        GetFieldAccess::NamedStructField { name } => planned::lit(name),
+        GetFieldAccess::ListIndex { key } if is_key(key.get_type(schema)?) => *key,
+        _ => return refusal("a subscript of jsonb must be one text or integer"),
+    };
+    Ok(JSON_PATH.call(vec![access.expr, make_array(vec![planned::cast(key, TEXT)])]))
 }
 
 /// An array that is NULL or empty has no dimensions, so its cast gives way `beside` one that has more.

@@ -7,7 +7,8 @@ use arrow::array::RecordBatch;
 use datafusion::common::TableReference;
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
-    AlterTable, AlterTableOperation, Analyze, Expr, ObjectName, SqlOption, Value,
+    AlterTable, AlterTableOperation, Analyze, CreateIndex, Expr, Ident, ObjectName, SqlOption,
+    Value,
 };
 use pivotwell_catalog::{Table, conflict};
 use pivotwell_dialect::{SCHEMA, folded};
@@ -77,6 +78,25 @@ impl Tables {
         .await
     }
 
+    /// `CREATE INDEX`, which pandas sends unasked. None is built, so it must be one that changes no answer.
+    pub fn check_index(&self, index: &CreateIndex) -> Result<()> {
+        if index.unique {
+            return Err(Error::unsupported("CREATE UNIQUE INDEX")
+                .with_hint("Write UNIQUE in CREATE TABLE."));
+        }
+        if index.predicate.is_some() {
+            return Err(Error::unsupported("a partial index"));
+        }
+        let table = self.0.catalog.existing_table(&parse_name(&index.table_name)?)?;
+        for key in &index.columns {
+            let Expr::Identifier(name) = &key.column.expr else {
+                return Err(Error::unsupported("an expression in an index"));
+            };
+            check_column(&table, name)?;
+        }
+        index.include.iter().try_for_each(|it| check_column(&table, it))
+    }
+
     /// `ANALYZE`, of one table or of all. `run` answers an ordinary query.
     pub async fn analyze<Answer>(
         &self,
@@ -98,11 +118,7 @@ impl Tables {
             self.grow(&table).await;
             let table = self.0.catalog.table(&table.definition.name).unwrap_or(table);
             // The columns that are listed are analyzed, with all the others.
-            for column in statement.columns.iter().map(folded) {
-                let message = format!("column \"{column}\" does not exist");
-                let found = table.definition.schema.index_of(&column);
-                found.map_err(|_| Error::new(SqlState::UNDEFINED_COLUMN, message))?;
-            }
+            statement.columns.iter().try_for_each(|it| check_column(&table, it))?;
             let analyzing = async {
                 let table = self.pin(table.clone()).await?.table().clone();
                 let found = statistics::analyze(&table, &run).await?;
@@ -135,6 +151,13 @@ impl Shared {
             self.catalog.tables().iter().map(|table| table.id).collect();
         remembered.retain(|id, _| live.contains(id));
     }
+}
+
+fn check_column(table: &Table, name: &Ident) -> Result<()> {
+    let name = folded(name);
+    let message = format!("column \"{name}\" does not exist");
+    let found = table.definition.schema.index_of(&name);
+    found.map(drop).map_err(|_| Error::new(SqlState::UNDEFINED_COLUMN, message))
 }
 
 /// PostgreSQL's class of cancellations, timeouts and shutdowns.
