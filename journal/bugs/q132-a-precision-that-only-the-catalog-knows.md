@@ -22,3 +22,7 @@ Such a mark was not tried.
 `test_q132_…` in `tests/bugs/test_declared_types.py` tries each pair of precisions of `timestamp`, `timestamptz` and `time`.
 
 **Third try,** by another tester. It held for stored `timestamp(0)` and `timestamp(6)` columns beside their casts, in grouping sets and `ROLLUP`. A cast to `timestamptz(2)` is refused, as before.
+
+**What is left has no fix.** In the catalogs that `0e7f972`, `2a11e0a` and `40717ff6` made for `tests/upgrades`, the stored schemas of `(n int, v timestamp)` and `(n int, v timestamp(6))` are the same bytes.
+The two need different answers, so any rule is wrong for one. The column counts as `timestamp`, which is far more common and is what the catalog shows.
+Making the table again with `v::timestamp(6)` states the precision. `test_q132_…` in `tests/upgrades/test_versions.py` show both.

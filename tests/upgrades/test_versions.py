@@ -9,13 +9,14 @@ import psycopg
 import pytest
 
 from harness.cluster import Cluster, wait_until
-from tests.bugs import on_each_catalog
+from tests.bugs import known_issue, on_each_catalog
 from tests.bugs.test_recovery import RECOVER, lose_catalog, replace_catalog
 from tests.bugs.test_upgrade import move_to_postgres
 from tests.test_catalog_quorum import SOON
 from tests.upgrades import VERSIONS, ask, cluster_in, unpack
 from tests.upgrades.contents import DECLARED_TYPES
 
+ROOT = {"user": "root", "password": "root"}
 #: The answers that are meant to differ from those of the two earliest versions.
 CHANGED = {
     # Only the capitals of ASCII are lowered now, so this view is called by its stored name.
@@ -126,3 +127,28 @@ def test_ops28_views_are_upgraded_after_a_recovery_that_was_cut_short(tmp_path):
         cluster.restart(cluster.workers[1])
         wait_until(lambda: "rows" in ask(cluster, "root", "SELECT * FROM computed"), "service")
         assert ask(cluster, "root", "SELECT * FROM subscript")["rows"] == [["1"]]
+
+
+def as_made_and_made_again(symptom: str):
+    as_made = pytest.param(False, marks=known_issue(symptom, fails_with="AssertionError"))
+    return pytest.mark.parametrize("is_made_again", [as_made, True])
+
+
+@as_made_and_made_again("q4: nothing stored says that the column was computed")
+def test_q4_a_computed_column_of_an_early_version_keeps_every_digit(tmp_path, is_made_again):
+    again = "CREATE OR REPLACE TABLE computed AS SELECT product::numeric AS product FROM computed"
+    with upgraded("2a11e0a", tmp_path, "sqlite") as (cluster, _), cluster.connect(**ROOT) as db:
+        if is_made_again:
+            db.execute(again)
+        db.execute("INSERT INTO computed (product) VALUES (0.75)")
+        assert db.execute("SELECT min(product)::text FROM computed").fetchone() == ("0.75",)
+
+
+@as_made_and_made_again("q132: nothing stored says that the column has a precision")
+def test_q132_a_timestamp_of_an_early_version_is_one_key_with_its_cast(tmp_path, is_made_again):
+    table, cast = '"of timestamp(6)"', "v::timestamp(6)"
+    with upgraded("40717ff6", tmp_path, "sqlite") as (cluster, _), cluster.connect(**ROOT) as db:
+        if is_made_again:
+            db.execute(f"CREATE OR REPLACE TABLE {table} AS SELECT {cast} FROM {table}")
+        sets = f"SELECT v FROM {table} GROUP BY GROUPING SETS ((v), ({cast}))"
+        assert db.execute(f"SELECT count(v) FROM ({sets}) s").fetchone() == (2,)
