@@ -127,3 +127,18 @@ def test_n7_a_long_series_reaches_the_client_in_order(agree):
 def test_a_long_series_keeps_its_order_past_a_subquery(agree):
     agree("""SELECT g FROM generate_series(1, 1200000) g
         WHERE EXISTS (SELECT FROM u WHERE id = g % 100000) OR g = 0""")
+
+
+@pytest.mark.parametrize("last", [900_000, 3_000_000])
+@pytest.mark.parametrize("end", ["", "LIMIT 3 OFFSET 1"])
+def test_sql19_a_series_keeps_its_order_past_a_window_of_all_rows(agree, last, end):
+    rows = f"generate_series({last}, 1, -1) g WHERE g % 10000 = 0"
+    agree(f"SELECT g, count(*) OVER () FROM {rows} {end}")
+
+
+@cases(
+    aggregate="SELECT id, array_agg(x) FROM {} GROUP BY 1 ORDER BY 1",
+    window="SELECT id, x, row_number() OVER (PARTITION BY id) FROM {} ORDER BY 1, 3",
+)
+def test_sql20_values_of_a_rows_columns_keep_their_order(agree, sql):
+    agree(sql.format("t, LATERAL (VALUES (b), (1), (2), (c)) v (x) WHERE id = 1"))

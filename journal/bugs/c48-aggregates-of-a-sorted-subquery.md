@@ -15,3 +15,5 @@ Ties have one rank, so they are broken as before.
 **Left.** With groups or a `FILTER`, beside a call that may see the order of the rows, or beside a key that can fail or is no text, integer or time, the keys must still fit the row. That is the limit of a23.
 
 **Test.** `test_c48_…` in `tests/bugs/test_remainders.py`.
+
+**Fix, of the rest.** Since [sql18](sql18-implied-keys-fill-an-aggregate.md) the aggregate sorts its keys on disk, with groups and filters too. The ranks and their window are gone.

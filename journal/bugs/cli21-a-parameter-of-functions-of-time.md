@@ -6,6 +6,9 @@
 
 **Cause.** A type is fixed only if some use demands it, and these functions merely accept one.
 
-**Open.** No fix has been tried. An accepted type can be the planner's guess, and fixing a guessed `timestamp` would cut a value's zone. So each such function needs a rule of its own.
+**Fix.** The overload that a function of time resolves to demands its types of time, and a series of times demands those of its bounds and its step.
+The planner's guess plays no part, so it cannot cut a zone. The same test had seen `a_date IN ($1, a_timestamp)` make `$1` a timestamp. Items that read no column now meet the tested value first, as in PostgreSQL.
 
-**Test.** `test_cli21_…` in `tests/bugs/test_items_and_parameters.py`, expected to fail.
+**Cost.** None.
+
+**Test.** `test_cli21_…` in `tests/bugs/test_declared_types.py`: twelve first uses, against PostgreSQL.

@@ -28,3 +28,20 @@ has a subquery or is unnested. Nothing was timed.
 Nested choices are slower to plan: `greatest` of a `numeric`, nested 10, 20 and 40 deep, took 0.05, 0.26 and 1.6 s, and before 0.01, 0.04 and 0.17 s (one run each, on a busy machine). Nested `CASE` costs what it did.
 
 **Since then,** the grouping keys of the outermost select list keep their zeros too. Such a key of several scales is grouped as a plain `numeric`, which is slower.
+
+**Fix, of the rest.** The zeros are now kept wherever a value can reach the client, whatever lies between. `typing/shown.rs` follows the result's columns down the plan, and stops at what only
+compares, counts or rounds. It goes by bare names, so that all copies of a `WITH` query get the same types.
+
+| Option | Outcome |
+|---|---|
+| Plain `numeric`s in every statement | Tried above. It also slows conditions and keys, where no zero can show. |
+| A column of scales beside every decimal | Not built. Each function and each node would need a rule. |
+| Plain `numeric`s where they can show, and two parts in sums | **Chosen.** |
+
+A sum or an average of choices is the usual case, and the one that was 25 times slower. It still adds up decimals, and takes the greatest scale beside them (`typing/scales.rs`), also through
+derived tables, joins and unions. `price - coalesce(refund, 0)` has one scale whatever is chosen, and stays a decimal.
+
+**Cost.** Such a sum has one more `max` of an integer. Any other aggregate, window, key or condition of a shown choice works on plain `numeric`s, as does a sum of `greatest`, or of a choice in a view that hides rows or
+in a materialized query. Parquet and Arrow's decimals still have one scale for a column, which their formats demand.
+
+**Test.** `test_q134_…` in `tests/bugs/test_kept_values.py` has 27 ways to the client. Those in `test_declared_types.py` check the plans.

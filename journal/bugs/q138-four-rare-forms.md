@@ -1,4 +1,4 @@
-# q138: four rare forms of valid SQL are refused, one of them with an internal error (open)
+# q138: four rare forms of valid SQL are refused, one of them with an internal error
 
 **How it shows.** `ROLLUP ((id + 1) * 2)` is 42601, and works in one more pair of parentheses. `"generate_series"(1, 3::bigint)`, in quotes, is 42883.
 A `UNION ALL` of a table and `pg_views` is 0A000, though each half answers. With a `timestamp`, a `timestamptz` and a `timestamp(0)`,
@@ -10,6 +10,13 @@ quotes and the array). Who first saw the `ROLLUP` is not recorded.
 **Cause.** By the messages: the parser takes the first parenthesis for a list of keys, the quotes stay in the name, `pg_get_userbyid` cannot be sent
 to workers, and one item's zone is `UTC` where the other's is `+00:00`.
 
-**Tried.** Nothing. They came too late for a change to the code, and each is an explicit error.
+**Fix.**
 
-**Test.** `test_q138_…` in `tests/bugs/test_remainders.py`, which is expected to fail.
+- A key of grouping sets that goes on after its first brackets gets another pair, on the tokens.
+- A table function's name loses its quotes.
+- A call that only the coordinator knows is computed for each row of the catalog's table that it reads, and sent as a `CASE` (`lower/catalog_calls.rs`). One that reads two tables, or a user's, is still 0A000.
+- Two casts to `UTC` and to `+00:00` were taken for one, since DataFusion's constants are equal whatever zone they name. The call now spells its type out.
+
+**Cost.** That `CASE` has a branch for each different argument.
+
+**Test.** `test_q138_…` in `tests/bugs/test_remainders.py`.

@@ -22,3 +22,8 @@ since a hot bucket is divided by the hash of whole rows.
 **Cost.** None. Such rows are no longer copied to a second worker.
 
 **Test.** `run5_…` in `sql/src/lower/tests.rs`, which also lists what must stay unrepeatable.
+
+**Fix, of the limits.** A sort under a limit is repeatable if its keys are all the columns that reach it, or if lowering finds that they have no ties (`lower/repeatable.rs`).
+That is so if they include an enforced key without NULLs or all keys of a `GROUP BY`, also through joins that add no copies of a row. Ids that merely happen to differ cannot be known to.
+Breaking every tie by the other columns would cover those too. It was not built, since each top-N would then compare whole rows.
+A query's sort has one more field. The tests are `run5_…` in the planner and in lowering.

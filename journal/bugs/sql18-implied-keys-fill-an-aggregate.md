@@ -6,6 +6,11 @@
 
 **Cause.** Since sql9, the row id and the position travel with each value in the aggregate's one row of state.
 
-**Open.** No fix has been tried. Dropping the keys would bring back sql9's wrong answers, so the values have to be sorted before they are collected.
+**Fix.** An `array_agg` or `string_agg` in the order of other keys is one aggregate that sorts its own records (`aggregates/ordered.rs`). When memory is short, it sorts them on disk
+as `median` does, and appends each value to the result. So no row holds the keys. This replaces the function `sort_records` and the ranks of [c48](c48-aggregates-of-a-sorted-subquery.md).
 
-**Test.** `test_sql18_…` in `tests/bugs/test_items_and_parameters.py`, expected to fail.
+Two steps were considered and not built: a window that numbers the rows, and an aggregate for each few thousand. Every ordered aggregate would pay for that window.
+
+**Cost.** A group that is too large for a row runs again, with a sort on disk. Nothing was timed.
+
+**Test.** `test_sql18_…` in `tests/bugs/test_items_and_parameters.py`.

@@ -201,14 +201,54 @@ def test_q134_the_outermost_select_list_keeps_each_values_zeros(referee, ours, s
 @cases(
     total="SELECT sum(CASE WHEN o THEN n ELSE 0 END) FROM t",
     derived="SELECT sum(k) FROM (SELECT coalesce(n, 0) AS k FROM t) z",
+    joined="SELECT avg(k * 2) FROM (SELECT id, coalesce(n, 0) AS k FROM t) z JOIN u USING (id)",
+    union="SELECT sum(n) FROM (SELECT n FROM t UNION ALL SELECT a FROM u) z",
+)
+def test_q134_a_sum_of_choices_adds_up_decimals(ours, sql):
+    _, zeros, *totals = (line for (line,) in ours.execute(f"EXPLAIN {sql}").fetchmany(4))
+    assert "numeric_round" in zeros
+    assert all("ggregate" in it and "__numeric" not in it for it in totals)
+
+
+@cases(
+    rounded="SELECT round(max(coalesce(n, 0)), 1), min(coalesce(n, 0))::numeric(9, 1) FROM t",
+    decided="SELECT max(n - coalesce(n, 0)) FROM t",
     first="SELECT id FROM (SELECT id, coalesce(n, 0) AS k FROM t) z ORDER BY k LIMIT 2",
     condition="SELECT id FROM t WHERE coalesce(n, 0) > 1",
     key="SELECT id FROM t ORDER BY coalesce(n, 0) LIMIT 2",
 )
-def test_q134_a_choice_below_the_select_list_stays_a_decimal(ours, sql):
+def test_q134_a_choice_whose_zeros_cannot_show_stays_a_decimal(ours, sql):
     """A plain `numeric` is many times slower."""
 
     def is_plain(query: str) -> bool:
         return "__numeric" in "".join(line for (line,) in ours.execute(f"EXPLAIN {query}"))
 
     assert is_plain("SELECT coalesce(n, 0) FROM t") and not is_plain(sql)
+
+
+@pytest.mark.parametrize(
+    "first",
+    [
+        "age($1, ts)",
+        "age(ts, $1)",
+        "age($1, ts::timestamptz)",
+        "age($1, ts::date)",
+        "date_bin('1 hour', $1, ts)",
+        "date_bin('1 hour', ts, $1)",
+        "(SELECT count(*) FROM generate_series($1, ts, interval '100 days'))",
+        "(SELECT count(*) FROM generate_series($1, ts, '100 days'))",
+        "(SELECT count(*) FROM generate_series(ts, $1, interval '-100 days'))",
+        "(SELECT count(*) FROM generate_series($1, ts::date, interval '100 days'))",
+        "date '2024-01-02' IN ($1, ts)",
+        "ts - $1",
+    ],
+)
+def test_cli21_a_function_of_time_decides_a_parameters_type(referee, ours, first):
+    sql = f"""SELECT {first}, age(ts::timestamptz, $1), $1 AT TIME ZONE 'UTC' FROM t ORDER BY id"""
+    for it in (ours, referee):
+        it.execute("SET timezone = 'Asia/Kolkata'")
+    got, expected = (
+        printed(it.pgconn.exec_params(sql.encode(), [b"2024-01-02 10:00+02"]))
+        for it in (ours, referee)
+    )
+    assert got == expected

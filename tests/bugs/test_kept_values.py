@@ -7,7 +7,6 @@ import pytest
 
 from harness import flight, paths
 from harness.cluster import Cluster
-from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, ours, referee, servers
 from tests.test_postgres import Wire
 
@@ -100,9 +99,52 @@ def test_gap6_a_fetch_that_is_only_described_skips_no_rows(ours):
     assert ours.execute("FETCH 1 c").fetchall() == [(1,)]
 
 
-@known_issue(
-    "q134: inside an aggregate, a choice has the longest scale", fails_with="AssertionError"
+CHOICES = "(SELECT id, o, coalesce(n, 7) AS k FROM t) z"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT max(coalesce(n, 7)) FROM t",
+        "SELECT id, sum(CASE WHEN o THEN n ELSE 0 END) FROM t GROUP BY ROLLUP (id)",
+        "SELECT id, sum(-coalesce(n, a, 0.5) * coalesce(n, 2) + 0.1) FROM t GROUP BY 1",
+        "SELECT id, sum(CASE a WHEN 1 THEN n WHEN 2 THEN NULL WHEN 9 THEN 1.5 END) FROM t "
+        "GROUP BY 1",
+        "SELECT id, sum(n - coalesce(n, 0)), sum(greatest(n, 2)) FROM t GROUP BY 1",
+        "SELECT sum(coalesce(n, 7)) FILTER (WHERE id = 4), sum(DISTINCT coalesce(n, 7)) FROM t",
+        "SELECT sum(coalesce(n, 7)), avg(coalesce(n, 7)) FROM t WHERE id > 9",
+        "SELECT id, avg(coalesce(n, 100000000000000000000)) FROM t GROUP BY 1",
+        "SELECT id, grouping(id), sum(coalesce(n, 7)) FROM t GROUP BY CUBE (id)",
+        "SELECT array_agg(coalesce(n, 7) ORDER BY id), array_agg(DISTINCT coalesce(n, 7)) FROM t",
+        "SELECT percentile_disc(1) WITHIN GROUP (ORDER BY coalesce(n, 7)) FROM t",
+        "SELECT id, sum(coalesce(n, 7)) OVER (PARTITION BY id), "
+        "lag(n, 1, 0) OVER (ORDER BY id) FROM t",
+        f"SELECT id, first_value(k) OVER w, rank() OVER w FROM {CHOICES} "
+        "WINDOW w AS (ORDER BY k DESC)",
+        "SELECT DISTINCT ON (id) id, coalesce(n, 7) FROM t",
+        "SELECT id, (SELECT coalesce(n, 7) FROM t WHERE t.id = u.id) FROM u",
+        "SELECT id, (SELECT sum(coalesce(n, 7)) FROM t WHERE t.id = u.id) FROM u",
+        "SELECT id, ARRAY(SELECT coalesce(n, 7) FROM t WHERE t.id >= u.id ORDER BY id) FROM u",
+        f"SELECT id, (SELECT k FROM u LIMIT 1) FROM {CHOICES}",
+        f"SELECT id, k FROM {CHOICES} JOIN u USING (id) WHERE k > 2",
+        f"SELECT id, sum(k), avg(k) FROM u LEFT JOIN {CHOICES} USING (id) GROUP BY 1",
+        f"SELECT id, sum(k) FROM {CHOICES} WHERE k > 0 GROUP BY 1 HAVING sum(k) > 2",
+        "SELECT id, sum(n) FROM (SELECT id, n FROM t UNION ALL SELECT id, a FROM u) z GROUP BY 1",
+        "SELECT id, x FROM t, LATERAL (VALUES (n), (0)) v (x) WHERE id < 3",
+        "SELECT id, x FROM t JOIN (VALUES (1, 1.5), (2, 2.25)) v (id, x) USING (id)",
+        "SELECT id, x FROM t, unnest(ARRAY[n, 9]) x",
+        f"WITH w AS MATERIALIZED (SELECT * FROM {CHOICES}) SELECT a.id, sum(b.k) FROM w a JOIN w b "
+        "ON a.k = b.k GROUP BY 1",
+        "WITH RECURSIVE r (i, x) AS (SELECT id, coalesce(n, 7) FROM t WHERE id = 4 "
+        "UNION ALL SELECT i + 1, x FROM r WHERE i < 6) SELECT * FROM r",
+    ],
 )
-def test_q134_a_choice_inside_an_aggregate_keeps_its_zeros(referee, ours):
-    sql = "SELECT max(coalesce(n, 7)) FROM t"
-    assert repr(ours.execute(sql).fetchall()) == repr(referee.execute(sql).fetchall())
+@pytest.mark.parametrize("end", ["", "LIMIT 20"])
+def test_q134_a_value_keeps_its_zeros_on_any_way_to_the_client(referee, ours, sql, end):
+    got, expected = (it.execute(f"{sql} ORDER BY 1 {end}").fetchall() for it in (ours, referee))
+    assert sorted(map(repr, got)) == sorted(map(repr, expected))
+
+
+def test_sql22_two_keys_of_a_join_without_tables_can_read_one_column(agree):
+    agree("""SELECT a, b FROM (VALUES (1.5), (2)) l (a) JOIN (VALUES (2.5, 3), (3, 4.0)) r (b, c)
+        ON a + 1 = b AND a * 2 = c ORDER BY 1""")

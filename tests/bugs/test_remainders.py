@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import hashlib
 import shutil
 import sqlite3
 import subprocess
@@ -184,12 +185,10 @@ def test_q137_summer_time_all_year_has_one_offset_at_new_year_too(referee, ours)
     assert outcome(ours, sql.format(zone="EST5EDT,0/0,J365/25")) == expected
 
 
-@known_issue(
-    "four rare forms of valid SQL are refused, one of them with an internal error",
-    fails_with=r"assert \('(42883|42601|XX000|0A000)' in",
-)
 @cases(
     rollup="SELECT (id + 1) * 2, count(*) FROM u GROUP BY ROLLUP ((id + 1) * 2) ORDER BY 1",
+    sets="""SELECT (id + 1) * 2, a, count(*) FROM u
+        GROUP BY GROUPING SETS (a, (id + 1) * 2, (a, b), ()), CUBE ((a) + (b)) ORDER BY 1, 2, 3""",
     quoted='SELECT * FROM "generate_series"(1, 3::bigint) ORDER BY 1',
     views="""SELECT id::text FROM t
         UNION ALL SELECT viewname FROM pg_views WHERE schemaname = 'public' ORDER BY 1""",
@@ -224,6 +223,20 @@ def test_c47_any_long_series_is_made_in_batches(small, sql):
 def test_c48_an_aggregate_over_a_subquery_with_wide_keys_fits(small, sql):
     rows = "SELECT i FROM generate_series(1, 100000) i ORDER BY repeat(md5(i::text), 40)"
     assert outcome(small, f"SELECT {sql} > 0 FROM ({rows}) z") == [(True,)]
+
+
+def test_c48_nor_must_the_keys_fit_with_groups_or_a_filter(small):
+    key = "repeat(md5(i::text), 40)"
+    sql = f"""SELECT array_agg(nullif(i, 9)) FILTER (WHERE i <> 8),
+        string_agg(nullif(i, 9)::text, ',')
+        FROM (SELECT i FROM generate_series(1, 30000) i ORDER BY {key} DESC) z
+        GROUP BY i > 1 ORDER BY i > 1"""
+    rest = sorted(range(2, 30001), key=lambda it: hashlib.md5(b"%d" % it).digest(), reverse=True)
+    listed = [None if it == 9 else it for it in rest if it != 8]
+    assert outcome(small, sql) == [
+        ([1], "1"),
+        (listed, ",".join(str(it) for it in rest if it != 9)),
+    ]
 
 
 @known_issue(

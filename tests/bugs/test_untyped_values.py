@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.bugs import known_issue
 from tests.bugs.test_declared_types import printed
 from tests.bugs.test_sql import agree, ours, referee, servers
 
@@ -165,8 +164,7 @@ def test_n6_a_first_use_decides_for_the_rest_of_its_condition(agree, condition, 
     agree(f"PREPARE asked AS SELECT v FROM codes WHERE {condition}; EXECUTE asked ('{value}')")
 
 
-@known_issue("array_cat of two untyped parameters is refused", fails_with="AssertionError.*42883")
-def test_two_untyped_arrays_are_arrays_of_text(agree):
+def test_n27_two_untyped_arrays_are_arrays_of_text(agree):
     agree("PREPARE joined AS SELECT array_cat($1, $2); EXECUTE joined ('{a}', '{b}')")
 
 
@@ -212,10 +210,11 @@ def test_an_integer_makes_positions_of_substrings_arguments(
     assert answer(ours.pgconn) == answer(referee.pgconn)
 
 
-@known_issue(
-    "INTERSECT and EXCEPT refuse a quoted constant beside a number",
-    fails_with="AssertionError.*42804",
-)
 @pytest.mark.parametrize("sql", ["SELECT '1' INTERSECT SELECT 1", "SELECT 2 EXCEPT SELECT '1'"])
-def test_a_quoted_constant_takes_the_type_of_the_other_side(agree, sql):
+def test_n27_a_quoted_constant_takes_the_type_of_the_other_side(agree, sql):
     agree(sql)
+
+
+@pytest.mark.parametrize("test", ["= ANY", "<> ALL"])
+def test_sql21_an_array_in_brackets_is_still_of_text(agree, test):
+    agree(f"SELECT c {test} (((ARRAY['b ', 'b ']))) FROM codes ORDER BY c")

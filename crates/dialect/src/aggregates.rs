@@ -16,8 +16,10 @@ mod items;
 mod lists;
 mod moments;
 mod numerics;
+mod ordered;
 mod percentile;
 mod picks;
+mod reduction;
 mod texts;
 
 use std::sync::{Arc, LazyLock};
@@ -45,6 +47,7 @@ pub use self::lists::ARRAY_AGG;
 use self::moments::{Moments, Statistic};
 use self::numerics::NumericSum;
 pub use self::numerics::{SPREAD, ZERO_LIKE};
+pub use self::ordered::IN_ORDER;
 pub use self::picks::PICK;
 use self::texts::Texts;
 use crate::functions::time::INTERVAL;
@@ -135,6 +138,7 @@ pub fn all() -> impl Iterator<Item = Arc<AggregateUDF>> {
     DEFINITIONS.iter().copied().map(define).chain(percentile::all()).chain([
         ARRAY_AGG.clone(),
         DISTINCT_ITEMS.clone(),
+        IN_ORDER.clone(),
         PICK.clone(),
     ])
 }

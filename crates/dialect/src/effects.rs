@@ -16,9 +16,9 @@ use datafusion::logical_expr::{
 use pivotwell_visit::TreeNode;
 
 pub use self::total::{TOTAL_FUNCTIONS, TOTAL_GIVEN_POSITIONS};
-use crate::aggregates::{DISTINCT_ITEMS, PICK, is_exact_aggregate};
+use crate::aggregates::{DISTINCT_ITEMS, IN_ORDER, PICK, is_exact_aggregate};
 use crate::barrier::LEAKPROOF_FUNCTIONS;
-use crate::functions::{Attempt, SORT_LIST, SORT_RECORDS, as_cast, is_plain_numeric, operator_of};
+use crate::functions::{Attempt, SORT_LIST, as_cast, is_plain_numeric, operator_of};
 use crate::typing::type_has_spellings;
 
 /// The operands and the operator of a call that stands for arithmetic.
@@ -84,7 +84,6 @@ const HARMLESS_FUNCTIONS: &[&str] = &[
     "print",
     "reverse",
     "sort_list",
-    "sort_records",
     "struct",
     "to_text",
     "translate",
@@ -114,6 +113,10 @@ pub fn is_volatile(expr: &Expr, input: &DFSchema) -> bool {
             Expr::AggregateFunction(call) if call.func == *PICK => {
                 !call.params.args[0].get_type(input).is_ok_and(|it| !type_has_spellings(&it))
             }
+            Expr::AggregateFunction(call) if call.func == *IN_ORDER => {
+                !matches!(call.params.args[0].get_type(input), Ok(DataType::Struct(keys))
+                    if !keys.iter().any(|key| type_has_spellings(key.data_type())))
+            }
             Expr::AggregateFunction(call) => !is_orderless(call.func.name()),
             Expr::WindowFunction(call) => sees_order_of_ties(call),
             _ => false,
@@ -136,12 +139,8 @@ pub fn is_unordered_list(call: &Expr) -> bool {
 /// 1.00 are, would stay in the order of their rows.
 pub fn reads_only_sorted(expr: &Expr, list: &Expr, list_type: &DataType) -> bool {
     let DataType::List(item) = list_type else { return false };
-    let sorts_all = |function: &ScalarUDF| match item.data_type() {
-        DataType::Struct(keys) if function.name() == SORT_RECORDS.name() => {
-            !keys.iter().any(|key| type_has_spellings(key.data_type()))
-        }
-        item => function.name() == SORT_LIST.name() && !type_has_spellings(item),
-    };
+    let sorts_all =
+        |it: &ScalarUDF| it.name() == SORT_LIST.name() && !type_has_spellings(item.data_type());
     let search = expr.apply(|part| {
         Ok(match part {
             Expr::ScalarFunction(call) if sorts_all(&call.func) && call.args[0] == *list => {

@@ -51,8 +51,8 @@ pub use self::arrays::{
 };
 pub use self::bytes::{BYTE_LENGTH, TO_BYTEA, TO_UUID, UUID, is_bytea, read_bytea};
 pub use self::casts::{
-    NARROW, TO_NUMBER, TO_NUMERIC, TRIMMED, TRY_NUMBER, as_cast, digits_of, fitting_type,
-    numeric_type, to_number,
+    FEW_DECIMALS, NARROW, TO_NUMBER, TO_NUMERIC, TRIMMED, TRY_NUMBER, as_cast, digits_of,
+    fitting_type, numeric_type, to_number,
 };
 pub use self::clock::{STATEMENT_TIMESTAMP, instant};
 pub use self::coalesce::COALESCE;
@@ -84,8 +84,8 @@ pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
 pub use self::printing::{PRINT, is_printed, is_row, print};
 pub use self::regex::RESPELL_REGEX;
 pub use self::sorting::{
-    INTERPOLATE, PERCENTILE_RANK, SORT_LIST, SORT_RECORDS, WITHOUT_REPEATS, check_fraction,
-    direction, directions, discrete_rank,
+    INTERPOLATE, PERCENTILE_RANK, SORT_LIST, WITHOUT_REPEATS, check_fraction, direction,
+    directions, discrete_rank, sort_keys, sort_lists,
 };
 pub use self::stock::{stock_roles, with_all_types};
 pub use self::strings::OVERLAY;

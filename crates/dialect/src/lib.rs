@@ -70,7 +70,7 @@ pub use optimize::{optimize, optimize_for_client, parameter_types};
 pub use parse::{UNSTATED_FORMAT, parse, tokenize, tokens_until_error};
 pub use plan::plan;
 pub use sampling::split_sample;
-pub use session::{CATALOG, SCHEMA, rounded_time, session_state};
+pub use session::{CATALOG, SCHEMA, is_scalar, rounded_time, session_state};
 pub use sql_type::{BaseType, Modifier, SqlType};
 pub use syntax::{
     MOST_DIMENSIONS, beyond_decimals, call, inner_arrays, macro_names, name_with_queries_in,

@@ -208,6 +208,8 @@ impl LocalTime {
             std::mem::take(value),
             lit(ScalarValue::new_default(to)?),
             lit(zone),
+            // Constants are equal whatever zones their types name, and equal calls are computed once.
+            lit(to.to_string()),
         ])))
     }
 

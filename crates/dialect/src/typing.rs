@@ -18,6 +18,7 @@ mod numbers;
 mod order;
 mod parameters;
 mod recursion;
+mod scales;
 mod sets;
 mod shown;
 mod text;
@@ -51,6 +52,7 @@ pub use self::keys::{field_has_spellings, type_has_spellings};
 pub use self::numbers::is_integer_series;
 pub use self::order::{keep as keep_order, keep_past_mark as keep_order_past_mark};
 pub use self::parameters::ParameterTypes;
+use self::shown::ShownColumns;
 pub use self::text::{with_own_spaces, with_spaces};
 pub use self::unify::common_type;
 use crate::algebra::{
@@ -190,8 +192,8 @@ struct Typing<'a> {
     parameters: Option<ParameterTypes>,
     /// Whether `numeric`s of different scales each keep their own where they meet in a column.
     keeps_zeros: bool,
-    /// Whether the node at hand belongs to the [outermost select list](shown), where they do so too.
-    is_shown: bool,
+    /// They do so too in these columns.
+    shown: ShownColumns,
     /// Whether computed texts are marked with their types. See [`text_types::can_differ`].
     keeps_text_types: bool,
 }
@@ -204,45 +206,31 @@ impl<'a> Typing<'a> {
             simplifier,
             parameters: None,
             keeps_zeros: false,
-            is_shown: false,
+            shown: ShownColumns::default(),
             keeps_text_types: true,
         }
     }
 
-    fn keeps(&self) -> sets::Keeps {
-        sets::Keeps { zeros: self.keeps_zeros || self.is_shown, text_types: self.keeps_text_types }
+    fn keeps(&self, columns: &DFSchema) -> sets::Keeps {
+        let zeros = columns.fields().iter().map(|it| self.keeps_zeros || self.shown.has(it.name()));
+        sets::Keeps { zeros: zeros.collect(), text_types: self.keeps_text_types }
     }
 
-    /// Types a query whose outermost select list keeps its zeros.
+    /// Types a query whose result keeps its zeros.
     fn shown(&mut self, query: LogicalPlan) -> Result<LogicalPlan> {
         let Some((first_rows, items)) = shown::split_at_limit(&query)? else {
-            self.is_shown = true;
+            self.shown = ShownColumns::of(&columns(query.schema()), &query)?;
             return self.plan(query);
         };
+        self.shown = ShownColumns::of(&items, &first_rows)?;
         let rows = self.plan(first_rows)?;
-        let Some(items) = items else { return Ok(rows) };
-        self.is_shown = true;
+        self.shown.add(query.schema());
         let select = Projection::try_new_with_schema(items, rows.into(), query.schema().clone())?;
         self.exprs(LogicalPlan::Projection(select))
     }
 
     #[recursive::recursive]
     fn plan(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let was_shown = self.is_shown;
-        self.is_shown &= shown::is_of_select_list(&plan);
-        let typed = self.node(plan);
-        self.is_shown = was_shown;
-        typed
-    }
-
-    fn unshown<T>(&mut self, part: impl FnOnce(&mut Self) -> T) -> T {
-        let was_shown = std::mem::take(&mut self.is_shown);
-        let typed = part(self);
-        self.is_shown = was_shown;
-        typed
-    }
-
-    fn node(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let plan = match plan {
             LogicalPlan::Join(join) => self.join_inputs(join)?,
             LogicalPlan::Subquery(lateral) => {
@@ -258,9 +246,6 @@ impl<'a> Typing<'a> {
                 // Its shifts and masks have their types, which no `numeric` may take the place of.
                 return refresh(map_inputs(sets::resolve_grouping(node)?, |it| self.plan(it))?);
             }
-            groups @ LogicalPlan::Aggregate(_) => {
-                self.unshown(|typing| map_inputs(groups, |input| typing.plan(input)))?
-            }
             LogicalPlan::Limit(ref node)
                 if self.parameters.is_none()
                     && order::reads_rounds(&node.input)
@@ -273,16 +258,25 @@ impl<'a> Typing<'a> {
         if let Some(parameters) = &mut self.parameters {
             parameters.look_over(&plan);
         }
+        let written = plan.schema().clone();
         let typed = match plan {
             LogicalPlan::TableScan(_) => self.exprs(plan).and_then(as_read),
-            LogicalPlan::Union(node) => sets::union_all(node, self.keeps()),
+            LogicalPlan::Union(node) => sets::union_all(node, &self.keeps(&written)),
             LogicalPlan::Distinct(Distinct::All(input)) => sets::distinct(take(input)),
             LogicalPlan::Limit(node) => order::keep_for_limit(self.limit(node)?),
             LogicalPlan::Sort(_) => return order::break_ties(keys::plan(self.exprs(plan)?)?),
-            LogicalPlan::Values(node) => sets::values(node, self.keeps(), |value| {
-                self.expr(value, &Arc::new(DFSchema::empty()))
-            }),
-            LogicalPlan::Aggregate(_) => order::sort_distinct(self.exprs(order::imply(plan)?)?),
+            LogicalPlan::Values(node) => {
+                sets::values(node, &self.keeps(&written), |value, is_shown| {
+                    self.value(value, &Arc::new(DFSchema::empty()), is_shown)
+                })
+            }
+            LogicalPlan::Aggregate(_) => {
+                let typed = order::sort_distinct(self.exprs(order::imply(plan)?)?)?;
+                return match self.keeps_zeros {
+                    true => keys::plan(typed),
+                    false => scales::add_up_decimals(typed, keys::plan),
+                };
+            }
             LogicalPlan::Window(ref node) => {
                 let (mut own, all) = (columns(node.input.schema()), columns(&node.schema));
                 own.extend_from_slice(&all[all.len() - node.window_expr.len()..]);
@@ -306,10 +300,8 @@ impl<'a> Typing<'a> {
         }
         let breaks_ties = matches!(&plan, LogicalPlan::Sort(sort) if sort.expr.len() > 1);
         let schema = input_schema(&plan)?;
-        let mut typed = |expr| match expr {
-            Expr::AggregateFunction(_) => self.unshown(|typing| typing.expr(expr, &schema)),
-            _ => self.expr(expr, &schema),
-        };
+        let mut are_shown = self.shown.among(&plan).into_iter();
+        let mut typed = |expr| self.value(expr, &schema, are_shown.next().unwrap_or(false));
         refresh(map_exprs(plan, |expr| match typed(expr)? {
             predicate if is_predicate => expr::boolean(predicate, &schema),
             mut key if breaks_ties => floats::unsign_zero(&mut key, &schema).map(|()| key),
@@ -340,7 +332,8 @@ impl<'a> Typing<'a> {
             if let Some(parameters) = &mut self.parameters {
                 parameters.unify_columns(&[join.left.clone(), join.right.clone()]);
             }
-            return sets::intersect_or_except(join, drops_copies, self.keeps());
+            let keeps = self.keeps(join.left.schema());
+            return sets::intersect_or_except(join, drops_copies, &keeps);
         }
         let keys = join.on.drain(..).map(|(left, right)| binary_expr(left, Operator::Eq, right));
         join.filter = keys.chain(join.filter).reduce(Expr::and);
@@ -363,18 +356,31 @@ impl<'a> Typing<'a> {
         let enclosing = self.scopes.len();
         self.scopes.extend(scope.cloned());
         self.subqueries += 1;
-        let plan = self.unshown(|typing| typing.plan(take(subquery.subquery)))?;
+        let plan = self.plan(take(subquery.subquery))?;
         self.subqueries -= 1;
         self.scopes.truncate(enclosing);
         Ok(Subquery { subquery: Arc::new(plan), outer_ref_columns: vec![], ..subquery })
     }
 
     fn expr(&mut self, expr: Expr, schema: &DFSchemaRef) -> Result<Expr> {
-        let typed = expr.transform_up(|part| match self.parameters {
-            None => self.part(part, schema).map(Transformed::yes),
-            Some(_) => Ok(Transformed::yes(self.part_with_parameters(part, schema))),
-        });
-        Ok(typed?.data)
+        self.value(expr, schema, false)
+    }
+
+    /// `is_shown` says that its trailing zeros can reach the client.
+    #[recursive::recursive]
+    fn value(&mut self, expr: Expr, schema: &DFSchemaRef, is_shown: bool) -> Result<Expr> {
+        let mut shown_operands = match &expr {
+            _ if !is_shown || shown::hides_zeros(&expr) => 0..0,
+            Expr::WindowFunction(call) => 0..call.params.args.len(),
+            _ => 0..usize::MAX,
+        };
+        let operand =
+            |it| self.value(it, schema, shown_operands.next().is_some()).map(Transformed::yes);
+        let expr = expr.map_children(operand)?.data;
+        match self.parameters {
+            None => self.part(expr, schema, is_shown),
+            Some(_) => Ok(self.part_with_parameters(expr, schema)),
+        }
     }
 
     /// What cannot be typed without values counts as NULL, so that the rest of the plan still is.
@@ -382,7 +388,7 @@ impl<'a> Typing<'a> {
         if let Some(parameters) = &mut self.parameters {
             expr = parameters.look_into(expr, schema);
         }
-        let typed = self.part(expr, schema).unwrap_or(lit(ScalarValue::Null));
+        let typed = self.part(expr, schema, false).unwrap_or(lit(ScalarValue::Null));
         self.parameters.iter_mut().for_each(|parameters| parameters.look_back_at(&typed, schema));
         typed
     }
@@ -428,7 +434,7 @@ impl<'a> Typing<'a> {
     }
 
     /// Types one node of an expression, whose operands are done.
-    fn part(&mut self, expr: Expr, schema: &DFSchemaRef) -> Result<Expr> {
+    fn part(&mut self, expr: Expr, schema: &DFSchemaRef, is_shown: bool) -> Result<Expr> {
         let scope = Some(schema);
         if let Expr::Alias(alias) = expr {
             return Ok(*alias.expr);
@@ -485,12 +491,16 @@ impl<'a> Typing<'a> {
                 {
                     self.check_offset(call, schema)?;
                 }
-                if self.keeps().zeros {
+                if self.keeps_zeros || is_shown {
                     zeros::keep_in_choice(&mut other, schema)?;
                 }
                 let (typed, own) = text::with_characters(other, schema, |it| {
                     keys::expr(expr::typed(it, schema)?, schema)
                 })?;
+                let typed = match is_shown && !self.keeps_zeros {
+                    true => scales::as_decimal(typed, schema),
+                    false => typed,
+                };
                 text_types::marked(typed, own, self.keeps_text_types, schema)?
             }
         })

@@ -247,7 +247,12 @@ impl Pipeline {
                 self.columns.extend(window.calls.iter().map(|call| call.0));
             }
             Operator::TopN(_) => {}
-            Operator::Sort { fetch, .. } => self.repeatable &= fetch.is_none(),
+            Operator::Sort { keys, fetch } => {
+                self.repeatable &= fetch.is_none() || self.has_one_order(keys, estimates)
+            }
+            Operator::Limit { .. }
+                if matches!(self.steps.last(), Some(Step::Apply(Operator::Sort { keys, .. }))
+                    if self.repeatable && self.has_one_order(keys, estimates)) => {}
             // One that is never reached chooses no rows, so they are the same each time.
             Operator::Limit { skip: 0, fetch: Some(fetch) }
                 if self.has_fewer(*fetch, estimates) => {}
@@ -271,6 +276,15 @@ impl Pipeline {
             }
         }
         self.steps.push(Step::Apply(operator));
+    }
+
+    /// Whether the rows have no ties in these keys, or none that can be told apart.
+    fn has_one_order(&self, keys: &[protocol::SortKey], estimates: &Estimates) -> bool {
+        let sorted_by: Columns = keys.iter().map(|key| key.column).collect();
+        estimates
+            .total_orders
+            .get(&sorted_by)
+            .is_some_and(|&is_total| is_total || self.columns.is_subset(&sorted_by))
     }
 
     /// Whether fewer than so many rows can flow, by counts that will not change.

@@ -103,6 +103,8 @@ pub enum Relation {
     Sort {
         input: Box<Relation>,
         keys: Vec<SortKey>,
+        /// No two rows agree in all the keys, so a limit takes the same ones each time.
+        is_total: bool,
     },
     Limit {
         input: Box<Relation>,
@@ -216,6 +218,9 @@ impl Query {
         while let Some(relation) = relations.pop() {
             use Relation::*;
             match relation {
+                Limit { input, .. } if matches!(**input, Sort { is_total: true, .. }) => {
+                    relations.push(input)
+                }
                 Limit { .. } => return false,
                 Scan { .. } | Shared { .. } | LastRound { .. } => {}
                 Filter { input, .. } | Project { input, .. } | Aggregate { input, .. } => {

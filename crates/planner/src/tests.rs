@@ -252,6 +252,22 @@ fn a29_only_a_limit_that_could_be_reached_is_unrepeatable() {
 }
 
 #[test]
+fn run5_a_limit_in_a_total_order_is_repeatable() {
+    let repeats = |keys: usize, is_total| {
+        let tables = [("scans", 50_000_000, 50_000_000), ("hubs", 100, 100), ("vans", 100, 100)];
+        let mut query = star(&tables);
+        query.output = vec![ColumnId(0), ColumnId(1)];
+        let key =
+            |&column| pivotwell_protocol::SortKey { column, descending: false, nulls_first: false };
+        let keys = query.output[..keys].iter().map(key).collect();
+        let sorted = Relation::Sort { input: Box::new(query.root), keys, is_total };
+        query.root = Relation::Limit { input: Box::new(sorted), skip: 2, fetch: Some(9) };
+        Story::of(query, &tables, blind()).finish().stages.iter().all(|stage| stage.repeatable)
+    };
+    assert!(repeats(1, true) && repeats(2, false) && !repeats(1, false));
+}
+
+#[test]
 fn few_keys_that_have_all_the_rows_are_found_out_before_any_is_written() {
     let tables =
         [("scans", 50_000_000, 50_000_000), ("hubs", 100, 100), ("vans", 2_000_000, 2_000_000)];

@@ -29,7 +29,7 @@ impl Translator<'_> {
                 let input = self.result(*input);
                 self.project(input, columns)
             }
-            Relation::Sort { input, keys } => self
+            Relation::Sort { input, keys, .. } => self
                 .plan(*input)
                 .apply_after(Layout::Sorted(keys.clone()), Operator::Sort { keys, fetch: None }),
             relation => {
@@ -197,7 +197,9 @@ impl Translator<'_> {
                 let input = self.limit(*input, skip, fetch);
                 self.project(input, columns)
             }
-            Relation::Sort { input, keys } => {
+            Relation::Sort { input, keys, is_total } => {
+                let columns = keys.iter().map(|key| key.column).collect();
+                *self.estimates.total_orders.entry(columns).or_insert(true) &= is_total;
                 let sort = Operator::Sort { keys: keys.clone(), fetch: most };
                 let mut plan = self.plan(*input);
                 if most.is_some() {

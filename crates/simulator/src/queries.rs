@@ -382,7 +382,7 @@ impl<'a> Builder<'a> {
             .map(|&column| SortKey { column, descending: false, nulls_first: true })
             .collect();
         part.rows.sort_by_key(|row| rows::sort_key(row, &keys));
-        part.relation = Relation::Sort { input: Box::new(part.relation), keys };
+        part.relation = Relation::Sort { input: Box::new(part.relation), keys, is_total: false };
         if self.random.random_bool(0.4) {
             part.rows = part.rows.into_iter().skip(2).take(9).collect();
             part.relation =

@@ -10,6 +10,7 @@
 mod aggregate;
 mod audit;
 mod barrier;
+mod catalog_calls;
 mod definitions;
 mod join;
 mod listings;
@@ -41,7 +42,7 @@ use datafusion::logical_expr::{
 };
 use itertools::{Itertools, izip};
 use pivotwell_dialect::barrier::{conceal_for, hidden_view, leaks_if_reordered, outline};
-use pivotwell_dialect::{defer_errors, is_round_number, to_error};
+use pivotwell_dialect::{TableKeys, defer_errors, is_round_number, to_error};
 use pivotwell_planner::query::{Audit, Filing, Query, Relation};
 use pivotwell_protocol::{ColumnId, Rows, TableId, Target, Value};
 use pivotwell_visit::TreeNode;
@@ -108,6 +109,9 @@ struct Lowering {
     recursions: Vec<(String, Vec<ColumnId>)>,
     /// The results of aggregates in which only the order of the items can vary.
     unordered_lists: Vec<ColumnId>,
+    table_keys: TableKeys,
+    /// The columns of each enforced key that a scan reads.
+    scanned_keys: Vec<Vec<ColumnId>>,
 }
 
 /// A lowered plan.
@@ -154,6 +158,13 @@ impl Lowering {
             sharing: sharing::Sharing::of(plan)?,
             recursions: Vec::new(),
             unordered_lists: Vec::new(),
+            table_keys: state
+                .config_options()
+                .extensions
+                .get::<TableKeys>()
+                .cloned()
+                .unwrap_or_default(),
+            scanned_keys: Vec::new(),
         })
     }
 

@@ -9,9 +9,11 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Accumulator;
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 
+use super::ordered::{Appender, InOrder};
 use super::percentile::{self, Wanted};
 use super::picks::{Picker, Picks};
-use super::{PICK, is_exact_aggregate, texts};
+use super::reduction::Reduction;
+use super::{IN_ORDER, PICK, is_exact_aggregate, texts};
 use crate::functions::keyed;
 
 /// One such call. It has one column of states.
@@ -29,6 +31,8 @@ enum Kind {
     CountTexts,
     /// With the type of its argument. It sorts the values behind their keys.
     Pick(Picks, DataType),
+    /// With the type of the value in its records.
+    InOrder(InOrder, DataType),
 }
 
 impl Collector {
@@ -40,6 +44,13 @@ impl Collector {
         }
         if name == PICK.name() {
             let kind = Kind::Pick(Picks::of(&arguments)?, arguments[0].data_type(input)?);
+            return Ok(Some(Self { kind, value_type: DataType::BinaryView }));
+        }
+        if name == IN_ORDER.name()
+            && let DataType::Struct(fields) = arguments[0].data_type(input)?
+            && let Some(value) = fields.last()
+        {
+            let kind = Kind::InOrder(InOrder::of(&arguments)?, value.data_type().clone());
             return Ok(Some(Self { kind, value_type: DataType::BinaryView }));
         }
         if let Some(wanted) = percentile::wanted_by(call)? {
@@ -73,7 +84,8 @@ impl Collector {
 
     /// Some of those values, in the form in which they are sorted and folded.
     pub fn sortable(&self, values: ArrayRef) -> Result<ArrayRef> {
-        match self.kind {
+        match &self.kind {
+            Kind::InOrder(call, _) => call.sortable(&values),
             Kind::Pick(..) => keyed(std::slice::from_ref(&values), &values),
             _ => Ok(values),
         }
@@ -90,6 +102,7 @@ impl Collector {
             Kind::Percentile(wanted) => State::Picks(wanted.position(count as usize), vec![]),
             Kind::Distinct(plain) => State::Plain(plain.create_accumulator()?),
             Kind::CountTexts => State::Count,
+            Kind::InOrder(call, of) => State::Appender(Appender::new(call, of.clone())),
             Kind::Pick(picks, of) => {
                 State::Picker(Picker::new(picks.clone(), count as usize, of.clone()))
             }
@@ -112,13 +125,14 @@ enum State {
     Plain(Box<dyn Accumulator>),
     Count,
     Picker(Picker),
+    Appender(Appender),
 }
 
 impl Fold {
     /// Takes the next values, of which there must be some.
     pub fn push(&mut self, values: &ArrayRef) -> Result<()> {
         let values = match self.state {
-            State::Picks(..) | State::Picker(_) => values.clone(),
+            State::Picks(..) | State::Picker(_) | State::Appender(_) => values.clone(),
             _ => self.unseen(values)?,
         };
         match &mut self.state {
@@ -129,6 +143,7 @@ impl Fold {
             }
             State::Plain(plain) => plain.update_batch(std::slice::from_ref(&values))?,
             State::Picker(picker) => picker.push(&values)?,
+            State::Appender(appender) => appender.push(&values)?,
             State::Picks(None, _) | State::Count => {}
         }
         self.seen += values.len();
@@ -154,6 +169,7 @@ impl Fold {
             }
             State::Plain(mut plain) => plain.evaluate()?,
             State::Picker(picker) => picker.finish()?,
+            State::Appender(appender) => appender.finish()?,
             State::Count => ScalarValue::Int64(Some(self.seen as i64)),
         })
     }

@@ -116,13 +116,15 @@ pub fn digits_of(exact: &DataType) -> Option<(i32, i32)> {
 /// Sums and long products may need more than 38 by their types, and hardly ever do. They stay in 128 bits,
 /// where an overflow is an error, if that leaves them 26 before the point.
 pub fn fitting_type(whole: i32, scale: i32) -> DataType {
-    const FEW_DECIMALS: i32 = 12;
     let precision = (whole.max(0) + scale).max(1);
     match DataType::Decimal128(precision.min(MOST_DIGITS) as u8, scale as i8) {
         short if precision <= MOST_DIGITS || scale <= FEW_DECIMALS => short,
         _ => plain_numeric(),
     }
 }
+
+/// With no more decimals than these, 38 digits are taken to hold any result.
+pub const FEW_DECIMALS: i32 = 12;
 
 pub fn to_number(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     Conversion { to, is_lenient: false }.of(values)

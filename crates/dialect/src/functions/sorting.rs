@@ -8,9 +8,9 @@ use datafusion::arrow::array::{
 use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::compute::kernels::numeric::add;
 use datafusion::arrow::compute::{SortOptions, cast, take};
-use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type};
-use datafusion::arrow::row::{RowConverter, SortField};
-use datafusion::common::{Result, plan_err};
+use datafusion::arrow::datatypes::{DataType, Field, Float64Type, Int64Type};
+use datafusion::arrow::row::{RowConverter, Rows, SortField};
+use datafusion::common::Result;
 use datafusion::logical_expr::expr::Sort;
 use pivotwell_protocol::{Error, SqlState};
 
@@ -18,13 +18,12 @@ use super::order::{check_comparable, for_sorting};
 use super::{Function, as_given, define};
 use crate::error::raise;
 
-pub const ALL: [&Function; 5] =
-    [&INTERPOLATE, &WITHOUT_REPEATS, &PERCENTILE_RANK, &SORT_LIST, &SORT_RECORDS];
+pub const ALL: [&Function; 4] = [&INTERPOLATE, &WITHOUT_REPEATS, &PERCENTILE_RANK, &SORT_LIST];
 
 const DESCENDING: u8 = 1;
 const NULLS_FIRST: u8 = 2;
 
-/// The second argument of either function: a digit for each key.
+/// How to sort a list: a digit for each key.
 pub fn directions(keys: &[Sort]) -> String {
     keys.iter().map(|key| direction(key.asc, key.nulls_first)).collect()
 }
@@ -42,23 +41,8 @@ fn list_and_directions(types: &[DataType]) -> Option<Vec<DataType>> {
 pub static SORT_LIST: Function = LazyLock::new(|| {
     let returns = |types: &[DataType]| check_comparable(&types[0]).map(|()| types[0].clone());
     define("sort_list", list_and_directions, returns, |args, to| {
-        sort(args, to, |items| vec![items])
-    })
-});
-
-/// Each item is a struct of keys and, last, the value that is kept, which also breaks ties.
-pub static SORT_RECORDS: Function = LazyLock::new(|| {
-    let returns = |types: &[DataType]| {
-        if let DataType::List(item) = &types[0]
-            && let DataType::Struct(fields) = item.data_type()
-            && let Some(value) = fields.last()
-        {
-            return Ok(DataType::new_list(value.data_type().clone(), true));
-        }
-        plan_err!("no function matches the arguments of sort_records")
-    };
-    define("sort_records", list_and_directions, returns, |args, to| {
-        sort(args, to, |items| items.as_struct().columns().to_vec())
+        let directions = args[1].as_string_view().iter().next().flatten().unwrap_or_default();
+        Ok(cast(&sort_lists(args[0].as_list(), directions, |items| vec![items])?, to)?)
     })
 });
 
@@ -155,28 +139,31 @@ pub fn check_fraction(fraction: f64) -> Result<f64> {
     Err(raise(Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message)))
 }
 
-fn sort(
-    args: &[ArrayRef],
-    to: &DataType,
-    keys_of: fn(ArrayRef) -> Vec<ArrayRef>,
-) -> Result<ArrayRef> {
-    let (lists, DataType::List(item)) = (args[0].as_list::<i32>(), to) else {
-        return plan_err!("{to} is not a list");
-    };
-    let directions = args[1].as_string_view().iter().next().flatten().unwrap_or_default();
-    let (start, end) = (lists.offsets()[0] as usize, lists.offsets()[lists.len()] as usize);
-    let keys = keys_of(lists.values().slice(start, end - start));
+/// A key that has no direction ascends.
+pub fn sort_keys(keys: &[ArrayRef], directions: &str) -> Result<Rows> {
     let sorted_by = keys.iter().map(for_sorting).collect::<Result<Vec<_>>>()?;
     let fields = sorted_by.iter().zip(directions.bytes().chain([b'0'])).map(|(key, digit)| {
         let options = SortOptions::new(digit & DESCENDING != 0, digit & NULLS_FIRST != 0);
         SortField::new_with_options(key.data_type().clone(), options)
     });
-    let rows = RowConverter::new(fields.collect())?.convert_columns(&sorted_by)?;
+    Ok(RowConverter::new(fields.collect())?.convert_columns(&sorted_by)?)
+}
+
+/// Each sorted list holds the last key of its items.
+pub fn sort_lists(
+    lists: &ListArray,
+    directions: &str,
+    keys_of: fn(ArrayRef) -> Vec<ArrayRef>,
+) -> Result<ListArray> {
+    let (start, end) = (lists.offsets()[0] as usize, lists.offsets()[lists.len()] as usize);
+    let keys = keys_of(lists.values().slice(start, end - start));
+    let rows = sort_keys(&keys, directions)?;
     let offsets = OffsetBuffer::<i32>::from_lengths(lists.offsets().lengths());
     let mut order: Vec<u32> = (0..rows.num_rows() as u32).collect();
     for list in offsets.windows(2) {
         order[list[0] as usize..list[1] as usize].sort_unstable_by_key(|at| rows.row(*at as usize));
     }
     let values = take(&keys[keys.len() - 1], &UInt32Array::from(order), None)?;
-    Ok(Arc::new(ListArray::try_new(item.clone(), offsets, values, lists.nulls().cloned())?))
+    let item = Arc::new(Field::new_list_field(values.data_type().clone(), true));
+    Ok(ListArray::try_new(item, offsets, values, lists.nulls().cloned())?)
 }

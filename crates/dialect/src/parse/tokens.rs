@@ -80,7 +80,7 @@ pub fn respell(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         kept.push(token);
         respell_end(&mut kept, in_query)?;
     }
-    Ok(mark_unlisted(mark_materialized(kept)))
+    Ok(bracket_keys(mark_unlisted(mark_materialized(kept))))
 }
 
 pub fn keyword_of(token: &Token) -> Keyword {
@@ -110,7 +110,14 @@ fn without_own_schema(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             (Token::Period, ..) => false,
             // A column of one of its views, which are written out under their bare names.
             (.., Token::Period) => token(at + 2).to_string().to_lowercase().starts_with("pg_"),
-            (.., Token::LParen | Token::SingleQuotedString(_)) => true,
+            (
+                ..,
+                Token::LParen
+                | Token::SingleQuotedString(_)
+                | Token::EscapedStringLiteral(_)
+                | Token::UnicodeStringLiteral(_)
+                | Token::DollarQuotedString(_),
+            ) => true,
             (Token::DoubleColon, ..) | (_, AS | COLLATE, _) => true,
             (Token::LParen, ..) => is(earlier, "operator"),
             (_, FROM, _) => false,
@@ -190,6 +197,46 @@ fn mark_materialized(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         kept.push(token);
     }
     kept
+}
+
+/// Puts brackets around a key such as `(id + 1) * 2` in grouping sets. The parser takes the first bracket for a
+/// list of keys.
+fn bracket_keys(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let mut kept: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
+    // For each open bracket that lists keys, where its latest key begins.
+    let mut starts: Vec<Option<usize>> = vec![];
+    for token in tokens {
+        if matches!(token.token, Token::Comma | Token::RParen)
+            && let Some(Some(start)) = starts.last_mut()
+        {
+            if goes_on_after_brackets(&kept[*start..]) {
+                kept.insert(*start, kept[*start].clone());
+                kept.push(TokenWithSpan::new(Token::RParen, token.span));
+            }
+            *start = kept.len() + 1;
+        }
+        match token.token {
+            Token::LParen | Token::LBracket => {
+                let before = kept.last().map(|it| keyword_of(&it.token));
+                let lists_keys =
+                    matches!(before, Some(Keyword::ROLLUP | Keyword::CUBE | Keyword::SETS));
+                starts.push(lists_keys.then_some(kept.len() + 1));
+            }
+            Token::RParen | Token::RBracket => _ = starts.pop(),
+            _ => {}
+        }
+        kept.push(token);
+    }
+    kept
+}
+
+fn goes_on_after_brackets(key: &[TokenWithSpan]) -> bool {
+    let mut depth = 0;
+    let inside = key.iter().take_while(|it| {
+        depth += i32::from(it.token == Token::LParen) - i32::from(it.token == Token::RParen);
+        depth > 0
+    });
+    (2..key.len()).contains(&(inside.count() + 1))
 }
 
 /// Within a query, the words that only other systems reserve are names.

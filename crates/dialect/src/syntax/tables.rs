@@ -71,7 +71,7 @@ pub fn as_unnest(table: &mut TableFactor, series: SeriesColumn) {
     };
     // DataFusion looks a table function up as it is written.
     if let Some(ast::ObjectNamePart::Identifier(last)) = name.0.last_mut() {
-        last.value = folded(last);
+        (last.value, last.quote_style) = (folded(last), None);
     }
     if let Some(array_exprs) = list(name, args, numbered) {
         let function = last_part(name).filter(|it| it != "unnest");

@@ -175,12 +175,16 @@ fn loses_order(plan: &LogicalPlan, moved: Moved, reader: Reader, search: Search)
     let moves = match plan {
         LogicalPlan::Sort(_) => return moved > Moved::No,
         LogicalPlan::Window(_) if mentions(plan, has_own_order) => return false,
-        LogicalPlan::Filter(_) | LogicalPlan::Projection(_) | LogicalPlan::Window(_)
+        LogicalPlan::Window(_) => {
+            let search = Search { is_for_call: true, ..search };
+            return loses_order(plan.inputs()[0], Moved::Joined, reader, search);
+        }
+        LogicalPlan::Filter(_) | LogicalPlan::Projection(_)
             if mentions(plan, |it| is_subquery(it) || is_outer(it)) =>
         {
             Moved::Joined
         }
-        LogicalPlan::Window(_) | LogicalPlan::Unnest(_) => Moved::Gathered,
+        LogicalPlan::Unnest(_) => Moved::Gathered,
         LogicalPlan::Filter(_) => Moved::Filtered,
         // Equal limits are computed once. The one that yields the result can have no equal.
         LogicalPlan::Limit(_) if reader == Reader::Limit => Moved::Filtered,
@@ -195,6 +199,7 @@ fn loses_order(plan: &LogicalPlan, moved: Moved, reader: Reader, search: Search)
         LogicalPlan::TableScan(scan) if let Some(series) = series_of(scan) => {
             // Of a series that nothing filters, only as many rows are made as its limit takes.
             return match reader {
+                _ if search.is_for_call => true,
                 Reader::Limit if moved == Moved::No => true,
                 // One slice keeps its order, and without a sort it ends as soon as the limit is reached.
                 Reader::Limit if series.is_one_slice => moved == Moved::Joined,
@@ -331,7 +336,7 @@ impl Search {
 /// The plan, and the columns that its rows are sorted by.
 #[recursive::recursive]
 fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<SortExpr>)> {
-    if mentions(&plan, is_subquery) {
+    if mentions(&plan, is_subquery) || matches!(plan, LogicalPlan::Window(_)) {
         (search.numbers_rows, search.is_moved) = (true, true);
     }
     let Search { numbers_rows, is_for_call, is_moved, is_joined } = search;
@@ -498,7 +503,7 @@ fn joins_items(plan: &LogicalPlan) -> bool {
     matches!(plan, LogicalPlan::Join(join) if unnested_by_right(join).is_some())
 }
 
-/// A column of the left side of which the right side makes a list and takes it apart.
+/// A column of the left side of which the right side makes a list and takes it apart, or makes `VALUES`.
 fn unnested_by_right(join: &Join) -> Option<Column> {
     let mut found = None;
     let _ = join.right.apply(|node| {
@@ -513,7 +518,11 @@ fn unnested_by_right(join: &Join) -> Option<Column> {
             })
         })
     });
-    found.filter(|_| any_node(&join.right, |it| matches!(it, LogicalPlan::Unnest(_))))
+    let lists_items = |node: &LogicalPlan| match node {
+        LogicalPlan::Union(values) => values.inputs.iter().all(|it| has_one_row(it)),
+        other => matches!(other, LogicalPlan::Unnest(_)),
+    };
+    found.filter(|_| any_node(&join.right, lists_items))
 }
 
 /// The order of a nested loop: that of the left side, and then that of the right. Beside a left side

@@ -18,6 +18,7 @@ use super::text_lists::reads_column;
 use super::text_types::{base_of, type_of};
 use super::unify::common_type;
 use super::{sets, type_of_constant};
+use crate::functions::time::{INTERVAL, Overload, is_overloaded};
 use crate::functions::{
     MULTIPLY, ROW, TEXT, TO_CHARACTER, is_bytea, is_fraction, is_number, item_type, plain_numeric,
     provisional_type,
@@ -67,7 +68,12 @@ impl ParameterTypes {
             }
             Expr::InList(test) => {
                 self.note_list(&test.expr, &test.list, schema);
-                self.unify([&*test.expr].into_iter().chain(&test.list), schema)
+                let (read, constants): (Vec<_>, Vec<_>) =
+                    test.list.iter().partition(|it| reads_column(it));
+                if constants.len() > 1 || name_of(&test.expr).is_none() {
+                    self.unify([&*test.expr].into_iter().chain(constants.iter().copied()), schema);
+                }
+                self.unify([&*test.expr].into_iter().chain(constants).chain(read), schema)
             }
             Expr::Like(test) | Expr::SimilarTo(test) => {
                 self.accept([&*test.expr, &*test.pattern], &DataType::Utf8);
@@ -132,8 +138,17 @@ impl ParameterTypes {
             (_, [left, right]) if call.func == *MULTIPLY => {
                 self.operands(left, Operator::Multiply, right, schema)
             }
+            ("array_concat", all) if all.iter().all(|it| self.known_type(it, schema).is_none()) => {
+                self.demand(all, &DataType::new_list(TEXT, true))
+            }
             ("coalesce" | "greatest" | "least" | "nullif" | "make_array" | "array_concat", all) => {
                 self.unify(all, schema)
+            }
+            ("generate_series", [first, last, step])
+                if let Some(bound) = self.bound_of_times([first, last, step], schema) =>
+            {
+                self.demand([first, last], &bound);
+                self.demand([step], &INTERVAL)
             }
             ("generate_series", all) => {
                 let known = common(all.iter().filter_map(|it| self.known_type(it, schema)));
@@ -208,6 +223,13 @@ impl ParameterTypes {
         }
     }
 
+    /// The type of a series' bounds, if it is of times.
+    fn bound_of_times(&self, arguments: [&Expr; 3], schema: &DFSchema) -> Option<DataType> {
+        let types = arguments.map(|it| self.known_type(it, schema).unwrap_or(DataType::Null));
+        let overload = Overload::find("time_generate_series", &types).ok()?;
+        types.iter().any(DataType::is_temporal).then(|| overload.parameter(0, &DataType::Null))
+    }
+
     fn leave_open(&mut self, arguments: &[Expr]) {
         self.open_arguments = arguments.iter().filter_map(name_of).map(String::from).collect();
     }
@@ -236,6 +258,17 @@ impl ParameterTypes {
             && let Some(column) = test.subquery.subquery.schema().fields().first()
         {
             self.look_up(&test.expr, column);
+        }
+        if let Expr::ScalarFunction(call) = typed
+            && is_overloaded(&call.func)
+        {
+            for argument in &call.args {
+                if let Expr::Cast(cast) = argument
+                    && cast.field.data_type().is_temporal()
+                {
+                    self.demand([&*cast.expr], cast.field.data_type());
+                }
+            }
         }
         let _ = typed.apply(|part| {
             if let Expr::Cast(cast) = part
@@ -454,7 +487,7 @@ fn reads_char_column(expr: &Expr, schema: &DFSchema) -> bool {
 }
 
 fn item_of(select: &LogicalPlan, at: usize) -> Option<&Expr> {
-    if let LogicalPlan::Projection(list) = select { list.expr.get(at) } else { None }
+    sets::select_list(select)?.expr.get(at)
 }
 
 fn common_text(types: impl Iterator<Item = SqlType>) -> BaseType {

@@ -8,7 +8,7 @@ use datafusion::common::{Column, DFSchema, Result};
 use datafusion::functions_aggregate::expr_fn::count;
 use datafusion::logical_expr::{
     Aggregate, EmptyRelation, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator,
-    Union, Values, binary_expr, cast, lit,
+    Projection, Union, Values, binary_expr, cast, lit,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
@@ -28,9 +28,10 @@ use crate::functions::is_number;
 use crate::sql_type::{BaseType, SqlType};
 
 /// What values keep where they meet, although that costs something.
-#[derive(Clone, Copy)]
+#[derive(Default)]
 pub struct Keeps {
-    pub zeros: bool,
+    /// For each column.
+    pub zeros: Vec<bool>,
     pub text_types: bool,
 }
 
@@ -55,11 +56,9 @@ pub fn resolve_grouping(mut node: Aggregate) -> Result<LogicalPlan> {
     map_inputs(resolved, |groups| map_inputs(groups, |_| Ok(input.as_ref().clone())))
 }
 
-pub fn union_all(mut node: Union, keeps: Keeps) -> Result<LogicalPlan> {
+pub fn union_all(mut node: Union, keeps: &Keeps) -> Result<LogicalPlan> {
     read_constants(node.inputs.iter_mut().collect(), "UNION")?;
-    if keeps.zeros {
-        super::zeros::keep_in_columns(node.inputs.iter_mut().collect())?;
-    }
+    super::zeros::keep_in_columns(node.inputs.iter_mut().collect(), &keeps.zeros)?;
     align_texts(node.inputs.iter_mut().collect(), keeps.text_types)?;
     let types = common_types(&node.inputs, "UNION")?;
     let mut inputs = vec![];
@@ -76,14 +75,12 @@ pub fn union_all(mut node: Union, keeps: Keeps) -> Result<LogicalPlan> {
 pub fn intersect_or_except(
     mut node: Join,
     drops_copies: bool,
-    keeps: Keeps,
+    keeps: &Keeps,
 ) -> Result<LogicalPlan> {
     const COPY: &str = "__copy";
     const COPIES: &str = "__copies";
     read_constants(vec![&mut node.left, &mut node.right], "INTERSECT or EXCEPT")?;
-    if keeps.zeros {
-        super::zeros::keep_in_columns(vec![&mut node.left, &mut node.right])?;
-    }
+    super::zeros::keep_in_columns(vec![&mut node.left, &mut node.right], &keeps.zeros)?;
     align_texts(vec![&mut node.left, &mut node.right], keeps.text_types)?;
     let types = common_types(&[node.left.clone(), node.right.clone()], "INTERSECT or EXCEPT")?;
     let (left, right) = (conform(take(node.left), &types)?, conform(take(node.right), &types)?);
@@ -126,16 +123,16 @@ pub fn select_each(node: Values) -> Result<LogicalPlan> {
 
 pub fn values(
     node: Values,
-    keeps: Keeps,
-    mut typed: impl FnMut(Expr) -> Result<Expr>,
+    keeps: &Keeps,
+    mut typed: impl FnMut(Expr, bool) -> Result<Expr>,
 ) -> Result<LogicalPlan> {
     let mut rows = node.values;
     let no_columns = DFSchema::empty();
     for at in 0..node.schema.fields().len() {
         for row in &mut rows {
-            row[at] = typed(std::mem::take(&mut row[at]))?;
+            row[at] = typed(std::mem::take(&mut row[at]), keeps.zeros[at])?;
         }
-        if keeps.zeros {
+        if keeps.zeros[at] {
             super::zeros::keep_in(rows.iter_mut().map(|row| &mut row[at]).collect(), &no_columns)?;
         }
         let own = text_types::meet(rows.iter_mut().map(|it| &mut it[at]).collect(), &no_columns)?;
@@ -160,8 +157,16 @@ pub fn values(
 }
 
 fn quoted_at(input: &LogicalPlan, at: usize) -> Option<Expr> {
-    let LogicalPlan::Projection(select) = input else { return None };
-    Some(select.expr[at].clone().unalias()).filter(is_quoted)
+    Some(select_list(input)?.expr[at].clone().unalias()).filter(is_quoted)
+}
+
+/// Of an input of a set operation. `INTERSECT` and `EXCEPT` give theirs aliases if they have namesakes.
+pub(super) fn select_list(input: &LogicalPlan) -> Option<&Projection> {
+    match input {
+        LogicalPlan::Projection(select) => Some(select),
+        LogicalPlan::SubqueryAlias(renamed) => select_list(&renamed.input),
+        _ => None,
+    }
 }
 
 /// The type of a column of an input of a set operation. A constant that the input selects may have none yet.
@@ -227,15 +232,18 @@ fn read_constants(mut inputs: Vec<&mut Arc<LogicalPlan>>, operation: &str) -> Re
             types.try_fold(DataType::Null, |common, next| widen(common, next, operation))?;
         let common = if common.is_temporal() { for_quoted(&common) } else { common };
         for input in inputs.iter_mut().filter(|_| !common.is_null() && !common.is_string()) {
-            if let (Some(constant), LogicalPlan::Projection(select)) =
-                (quoted(input), input.as_ref())
-            {
+            if let (Some(constant), Some(select)) = (quoted(input), select_list(input)) {
                 let value = match is_number(&common) {
                     true => super::numbers::read(constant, &common)?,
                     false => convert(constant, &DataType::Utf8, &common),
                 };
                 let mut exprs = select.expr.clone();
-                exprs[at] = named(value, &select.schema.qualified_field(at).into());
+                exprs[at] = value;
+                let exprs = exprs
+                    .into_iter()
+                    .zip(input.schema().columns())
+                    .map(|(it, name)| named(it, &name))
+                    .collect();
                 **input = Arc::new(project(select.input.as_ref().clone(), exprs)?);
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! So where several scales meet, as in `coalesce(price, 0)`, only a plain `numeric` keeps them apart. That is
 //! slower, and as long as a number stays a number it is the same value. So it is done only in a statement that
-//! makes text of a number or stores one as a plain `numeric`, and in [the outermost select list](super::shown).
+//! makes text of a number or stores one as a plain `numeric`, and for [values that reach the client](super::shown).
 
 use std::sync::Arc;
 
@@ -179,11 +179,14 @@ pub fn keep_in_choice(choice: &mut Expr, schema: &DFSchema) -> Result<()> {
     keep_in(branches, schema)
 }
 
-/// For the typed inputs of a set operation.
-pub fn keep_in_columns(inputs: Vec<&mut Arc<LogicalPlan>>) -> Result<()> {
+/// For the typed inputs of a set operation, in the columns that are `wanted`.
+pub fn keep_in_columns(inputs: Vec<&mut Arc<LogicalPlan>>, wanted: &[bool]) -> Result<()> {
+    if !wanted.contains(&true) {
+        return Ok(());
+    }
     let own = |input: &LogicalPlan, at: usize| input.schema().field(at).data_type().clone();
     let of_column = |at| keeping(&inputs.iter().map(|input| own(input, at)).collect::<Vec<_>>());
-    let kept: Vec<_> = (0..inputs[0].schema().fields().len()).map(of_column).collect();
+    let kept: Vec<_> = (0..wanted.len()).map(|at| of_column(at).filter(|_| wanted[at])).collect();
     for input in inputs {
         let wanted =
             |(at, kept): (usize, &Option<_>)| kept.clone().unwrap_or_else(|| own(input, at));

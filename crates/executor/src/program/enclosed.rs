@@ -41,7 +41,7 @@ pub fn is_enclosed(function: &ScalarUDF) -> bool {
 
 #[derive(Debug)]
 struct Enclosed {
-    name: &'static str,
+    name: String,
     attempt: Option<Attempt>,
     expr: Arc<dyn PhysicalExpr>,
     columns: SchemaRef,
@@ -71,8 +71,9 @@ impl Enclosed {
         let returns = returns.map_or_else(|| bound.data_type(&columns), Ok)?;
         let volatility =
             if expr.is_volatile() { Volatility::Volatile } else { Volatility::Immutable };
-        let (name, signature) =
-            (attempt.map_or("enclosed", Attempt::name), Signature::any(read.len(), volatility));
+        // DataFusion tells the keys of a join apart by their names.
+        let name = attempt.map_or_else(|| format!("enclosed {expr}"), |it| it.name().into());
+        let signature = Signature::any(read.len(), volatility);
         let function = Self { name, attempt, expr: bound, columns, returns, signature };
         Ok(ScalarUDF::new_from_impl(function).call(read.into_iter().cloned().map_into().collect()))
     }
@@ -94,7 +95,7 @@ impl Hash for Enclosed {
 
 impl ScalarUDFImpl for Enclosed {
     fn name(&self) -> &str {
-        self.name
+        &self.name
     }
 
     fn signature(&self) -> &Signature {

@@ -11,6 +11,7 @@ use pivotwell_dialect::barrier::is_leakproof;
 use pivotwell_planner::query;
 use pivotwell_protocol::{ColumnId, ExprId, TableId, TableSample, Value, ZoneKey};
 
+use super::catalog_calls::CatalogRows;
 use super::spans;
 use super::wording::as_written;
 use crate::selectivity::{Estimator, Profile};
@@ -27,6 +28,7 @@ pub(super) struct Definitions {
     pub exprs: Vec<query::Expr>,
     pub tables: Vec<query::Table>,
     pub estimator: Estimator,
+    pub catalog_rows: CatalogRows,
     /// The query reads a view that hides rows.
     pub hides_rows: bool,
     /// The query has an expression that must not meet the rows that a view hides.
@@ -44,6 +46,7 @@ impl Definitions {
             exprs: Vec::new(),
             tables: Vec::new(),
             estimator: Estimator::default(),
+            catalog_rows: CatalogRows::default(),
             hides_rows: false,
             is_fenced: false,
             unnamed: Vec::new(),
@@ -181,7 +184,8 @@ impl Definitions {
         let columns = columns_of(expr);
         let input = self.program.schema(&columns)?;
         let schema = DFSchema::try_from(input.clone())?;
-        let id = self.program.add_expr(expr, &self.functions)?;
+        let sent = self.catalog_rows.with_results(expr, &self.program)?;
+        let id = self.program.add_expr(&sent, &self.functions)?;
         self.exprs.push(query::Expr {
             text: self.describe(expr)?,
             columns,

@@ -28,7 +28,9 @@ impl Lowering {
             self.shorten_series(&relation, key, rows as u64)?;
         }
         if !keys.is_empty() {
-            relation = Relation::Sort { input: Box::new(relation), keys };
+            let is_total =
+                self.is_unique(&relation, &Vec::from_iter(keys.iter().map(|it| it.column)));
+            relation = Relation::Sort { input: Box::new(relation), keys, is_total };
         }
         Ok(Node { relation: limit(relation, 0, sort.fetch.map(|rows| rows as u64)), columns })
     }

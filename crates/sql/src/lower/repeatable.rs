@@ -7,7 +7,7 @@ use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, SortExpr};
 use pivotwell_dialect::effects::reads_only_sorted;
 use pivotwell_executor::program;
-use pivotwell_planner::query::Relation;
+use pivotwell_planner::query::{JoinType, Relation};
 use pivotwell_protocol::{ColumnId, Value, Window};
 
 use super::Lowering;
@@ -38,6 +38,44 @@ impl Lowering {
             }
         }
         Ok(())
+    }
+
+    /// Whether it is known that no two of the `rows` agree in all these `columns`.
+    #[recursive::recursive]
+    pub(super) fn is_unique(&self, rows: &Relation, columns: &[ColumnId]) -> bool {
+        let are_among = |key: &[ColumnId]| key.iter().all(|it| columns.contains(it));
+        match rows {
+            Relation::Scan { fields, .. } => {
+                let mut keys = self.scanned_keys.iter();
+                keys.any(|key| are_among(key) && fields.iter().any(|it| key.contains(&it.1)))
+            }
+            Relation::Aggregate { aggregate, .. } => {
+                aggregate.sets.is_none() && are_among(&aggregate.keys)
+            }
+            Relation::Project { input, columns: items } => {
+                let sources = items.iter().filter_map(|(own, value)| match value {
+                    Value::Column(source) if columns.contains(own) => Some(*source),
+                    _ => None,
+                });
+                self.is_unique(input, &Vec::from_iter(sources))
+            }
+            Relation::Join {
+                kind: JoinType::Semi | JoinType::Anti | JoinType::Mark(_),
+                left: input,
+                ..
+            }
+            | Relation::Filter { input, .. }
+            | Relation::Window { input, .. }
+            | Relation::Sort { input, .. }
+            | Relation::Limit { input, .. } => self.is_unique(input, columns),
+            Relation::Join {
+                kind: JoinType::Inner | JoinType::Left, left, right, keys, ..
+            } => {
+                let of_match = keys.iter().map(|it| it.right).chain(columns.iter().copied());
+                self.is_unique(left, columns) && self.is_unique(right, &Vec::from_iter(of_match))
+            }
+            _ => false,
+        }
     }
 
     /// Rows that tie in all their `columns` cannot be told apart, as in `INTERSECT ALL`. No argument of the

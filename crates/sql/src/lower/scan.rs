@@ -95,6 +95,10 @@ impl Lowering {
             fields.push((position, self.definitions.column(&name, field.data_type(), profile)?));
         }
         let ids: HashMap<_, _> = fields.iter().copied().collect();
+        for key in self.table_keys.0.get(&pinned.table().definition.name).into_iter().flatten() {
+            let columns = key.iter().map(|name| ids.get(&schema.index_of(name).ok()?).copied());
+            self.scanned_keys.extend(columns.collect::<Option<Vec<_>>>());
+        }
         let filters = (filters.iter().flat_map(split_conjunction))
             .map(|filter| resolve(filter, |column| Ok(ids[&schema.index_of(&column.name)?])));
         let filters: Vec<_> = filters.try_collect()?;
@@ -234,6 +238,9 @@ impl Lowering {
             };
             row_width += profile.width;
             columns.push(self.definitions.column(named.name(), own.data_type(), profile)?);
+        }
+        if let Table::Batch(batch) = &table {
+            self.definitions.catalog_rows.tables.push((batch.clone(), columns.clone()));
         }
         let size = Bytes((rows as f64 * row_width) as u64);
         let file = ListedFile {

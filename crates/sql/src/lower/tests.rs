@@ -230,6 +230,13 @@ async fn run5_an_order_that_cannot_show_leaves_a_query_repeatable() {
         ("string_agg(city, ',' ORDER BY customer) FROM orders", true),
         ("city FROM orders INTERSECT ALL SELECT city FROM orders WHERE id > 1", true),
         ("city, id FROM orders EXCEPT ALL SELECT city, 1 FROM orders", true),
+        ("city, count(*) FROM orders GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5", true),
+        ("city, count(*) FROM orders GROUP BY 1 ORDER BY 2 DESC LIMIT 5", false),
+        ("city, count(*) FROM orders GROUP BY ROLLUP (city) ORDER BY 1 LIMIT 5", false),
+        (
+            "* FROM (SELECT DISTINCT city FROM orders) c JOIN orders USING (city) ORDER BY 1 LIMIT 5",
+            false,
+        ),
         ("mode() WITHIN GROUP (ORDER BY random()) FROM orders", false),
         ("mode() WITHIN GROUP (ORDER BY city::numeric) FROM orders", false),
         ("array_agg(DISTINCT random()) FROM orders", false),

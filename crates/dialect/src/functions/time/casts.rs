@@ -25,7 +25,7 @@ use crate::functions::{Function, as_given, define};
 
 pub const ALL: [&Function; 2] = [&CAST_TIME, &TRY_CAST_TIME];
 
-/// `cast_time(value, like, zone)` has the type of `like`.
+/// `cast_time(value, like, zone, …)` has the type of `like`.
 pub static CAST_TIME: Function = LazyLock::new(|| {
     define("cast_time", as_given, type_of_like, |args, to| in_zone(args, to, false))
 });
