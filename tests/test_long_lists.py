@@ -3,7 +3,6 @@
 import pytest
 
 from harness.cluster import Cluster
-from tests.bugs import known_issue
 
 
 @pytest.fixture(scope="module")
@@ -24,10 +23,6 @@ def test_a_series_of_integers_is_its_own_key(db, series, items):
     ]
 
 
-@known_issue(
-    "string_agg over a long series fails with 53200 though its result would fit a row",
-    fails_with="53200: a row of .* is too large",
-)
 def test_a_text_that_fits_a_row_is_made_from_a_series(db):
     sql = "SELECT length(string_agg(v::text, ',')) FROM generate_series(1, 1000000) g(v)"
     assert db.execute(sql).fetchall() == [(6_888_895,)]

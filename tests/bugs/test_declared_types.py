@@ -206,8 +206,8 @@ def test_q134_the_outermost_select_list_keeps_each_values_zeros(referee, ours, s
 )
 def test_q134_a_sum_of_choices_adds_up_decimals(ours, sql):
     _, zeros, *totals = (line for (line,) in ours.execute(f"EXPLAIN {sql}").fetchmany(4))
-    assert "numeric_round" in zeros
-    assert all("ggregate" in it and "__numeric" not in it for it in totals)
+    assert "round(" in zeros
+    assert all("ggregate" in it and "AS NUMERIC" not in it for it in totals)
 
 
 @cases(
@@ -221,7 +221,7 @@ def test_q134_a_choice_whose_zeros_cannot_show_stays_a_decimal(ours, sql):
     """A plain `numeric` is many times slower."""
 
     def is_plain(query: str) -> bool:
-        return "__numeric" in "".join(line for (line,) in ours.execute(f"EXPLAIN {query}"))
+        return "AS NUMERIC" in "".join(line for (line,) in ours.execute(f"EXPLAIN {query}"))
 
     assert is_plain("SELECT coalesce(n, 0) FROM t") and not is_plain(sql)
 

@@ -5,15 +5,16 @@
 
 use std::ops::ControlFlow;
 
+use arrow::array::Array;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::common::{Column, Result};
+use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::logical_expr::{Case, Expr, binary_expr, cast, try_cast};
 use datafusion::sql::sqlparser::ast::{self, Ident};
 use datafusion::sql::unparser::Unparser;
 use datafusion::sql::unparser::dialect::CustomDialect;
 use pivotwell_dialect::effects::checked_operation;
-use pivotwell_dialect::{Attempt, as_cast};
+use pivotwell_dialect::{Attempt, as_cast, is_plain_numeric};
 use pivotwell_visit::{TreeNode, visit_expressions_mut};
 
 /// To a reader, each of these is its first argument.
@@ -73,7 +74,10 @@ fn without_internals(node: &Expr) -> Option<Expr> {
         return Some(binary_expr(left.clone(), op, right.clone()));
     }
     if let Some((value, to)) = as_cast(node) {
-        return Some(cast(value.clone(), to));
+        return match is_plain_numeric(&to) {
+            true => spelled_cast(value, "NUMERIC"),
+            false => Some(cast(value.clone(), to)),
+        };
     }
     let is_error = |expr| matches!(Attempt::of(expr), Some((Attempt::Error, _)));
     let call = match node {
@@ -82,6 +86,10 @@ fn without_internals(node: &Expr) -> Option<Expr> {
             [(_, then)] if is_error(then) => return Some(*then.clone()),
             _ => return None,
         },
+        Expr::Literal(ScalarValue::Struct(number), _) if is_plain_numeric(number.data_type()) => {
+            let digits = ScalarValue::try_from_array(&number.flatten().1[0], 0).ok()?;
+            return Some(Column::new_unqualified(digits.to_string()).into());
+        }
         Expr::ScalarFunction(call) => call,
         _ => return None,
     };
@@ -92,12 +100,7 @@ fn without_internals(node: &Expr) -> Option<Expr> {
         ("negate_float", [value]) => -value.clone(),
         ("to_text", [value]) => cast(value.clone(), DataType::Utf8View),
         ("cast_time", [value, Expr::Literal(like, _), ..]) => match like.data_type() {
-            // DataFusion cannot write this cast, and writes a column's name as it is.
-            DataType::Time64(_) => Column::new_unqualified(format!(
-                "CAST({} AS TIME)",
-                as_written(value, &|_| None).ok()?
-            ))
-            .into(),
+            DataType::Time64(_) => spelled_cast(value, "TIME")?,
             to => cast(value.clone(), to),
         },
         ("try_cast_number", [value, Expr::Literal(like, _)]) => {
@@ -105,6 +108,12 @@ fn without_internals(node: &Expr) -> Option<Expr> {
         }
         _ => return None,
     })
+}
+
+/// For a type that DataFusion cannot write. It writes a column's name as it is.
+fn spelled_cast(value: &Expr, to: &str) -> Option<Expr> {
+    let value = as_written(value, &|_| None).ok()?;
+    Some(Column::new_unqualified(format!("CAST({value} AS {to})")).into())
 }
 
 fn written_name(function: &str) -> &str {
@@ -117,6 +126,7 @@ fn written_name(function: &str) -> &str {
         "max_float" => "max",
         "checked_abs" => "abs",
         "numeric_mod" => "mod",
+        "numeric_round_to" => "round",
         "time_to_char" => "to_char",
         "time_generate_series" | "__numeric_series" => "generate_series",
         "to_numeric" => function,
