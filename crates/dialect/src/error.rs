@@ -112,9 +112,10 @@ fn from_cause(outermost: &(dyn StdError + 'static)) -> Error {
         let shared = cause.downcast_ref::<Arc<DataFusionError>>().map(Arc::as_ref);
         (cause.downcast_ref::<Error>().cloned())
             .or_else(|| match cause.downcast_ref()? {
-                Failure::Query(error) | Failure::Worker(error) | Failure::Outgrown(error) => {
-                    Some(error.clone())
-                }
+                Failure::Query(error)
+                | Failure::Worker(error)
+                | Failure::Outgrown(error)
+                | Failure::NoSpace(error) => Some(error.clone()),
                 _ => None,
             })
             .or_else(|| cause.downcast_ref().or(shared).map(translate))

@@ -167,7 +167,12 @@ fn read_error(cause: &io::Error) -> Error {
 fn write_error(cause: io::Error) -> Error {
     let raised = cause.downcast::<DataFusionError>().unwrap_or_else(|cause| unwritable(&cause));
     match find(&raised) {
-        Some(Failure::Worker(error) | Failure::Outgrown(error) | Failure::Query(error)) => error,
+        Some(
+            Failure::Worker(error)
+            | Failure::Outgrown(error)
+            | Failure::NoSpace(error)
+            | Failure::Query(error),
+        ) => error,
         _ => Error::internal(raised),
     }
 }

@@ -71,6 +71,7 @@ pub fn to_error(failure: Failure) -> Error {
         Failure::Query(error)
         | Failure::Worker(error)
         | Failure::Outgrown(error)
+        | Failure::NoSpace(error)
         | Failure::NoCopy { error, .. } => error,
         other => Error::new(SqlState::IO_ERROR, other.to_string()),
     }

@@ -285,7 +285,12 @@ impl Planner {
         })
     }
 
-    /// By how much each of them is larger than the one whose place it takes.
+    /// Whether a `LIMIT` relies on how many rows an exchange has.
+    pub fn counts_rows_of(&self, exchange: ExchangeId) -> bool {
+        self.estimates.exchange(exchange).enough.is_some()
+    }
+
+    /// By how much each of those new outputs is larger than the one whose place it takes.
     pub fn growth(
         &self,
         places: &[(ExchangeId, usize)],

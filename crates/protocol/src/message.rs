@@ -330,4 +330,7 @@ pub enum Failure {
     /// Its query has most of this worker's disk, and needs more. Another worker may have the room.
     #[error(transparent)]
     Outgrown(Error),
+    /// The same, but it is the file system that is full, which may be the doing of something else.
+    #[error(transparent)]
+    NoSpace(Error),
 }

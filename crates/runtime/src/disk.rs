@@ -2,7 +2,7 @@
 //!
 //! Bytes are claimed before they are written. The last part of the budget is kept from the user
 //! who has most: that user's largest queries fail, and the others go on in the room that is left.
-//! The same holds when the file system fills before the budget does.
+//! The same holds when the file system fills before the budget does, and stays full.
 //! Stored files leave a part of the budget to queries, so that a full disk can still be read.
 //! No byte of a spill file is used before it has been verified.
 
@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::spill_file::{SpillFile, SpillWriter, TempFileFactory};
@@ -35,6 +36,11 @@ const KEPT_FROM_LARGEST_PERCENT: u64 = 10;
 const KEPT_FROM_TABLES_PERCENT: u64 = 15;
 /// Queries that have less than this together are not why a file system is full.
 const LEAST_TO_BLAME: Bytes = Bytes::mib(16);
+/// Something else may fill a file system for a moment, so nobody is evicted until writes have failed
+/// for this long. A task is tried for about twice that.
+const FULL_BEFORE_EVICTION: Duration = Duration::from_secs(8);
+/// Failures that are further apart are taken to have causes of their own.
+const FULL_AGAIN_AFTER: Duration = Duration::from_secs(60);
 const READ_BYTES: usize = 128 << 10;
 
 /// Creates a folder for files that need not outlive the process, or empties it.
@@ -59,6 +65,8 @@ struct Usage {
     /// In stored files.
     kept: u64,
     scratch: Holdings,
+    /// From the first to the last of the latest writes that found the file system full.
+    no_space: Option<Range<Instant>>,
 }
 
 /// The bytes of one file. They are given back when this is dropped.
@@ -145,7 +153,7 @@ impl Disk {
 
     fn take(&self, query: QueryId, bytes: u64) -> Result<(), Failure> {
         self.check(query)?;
-        let Usage { kept, scratch } = &mut *self.usage.lock();
+        let Usage { kept, scratch, .. } = &mut *self.usage.lock();
         let room = self.limit.0.saturating_sub(*kept);
         let percent = u64::from(scratch.add(query, bytes).scratch_percent);
         let refusal = match scratch.make_room(query, line_within(room), room / 100 * percent) {
@@ -195,12 +203,25 @@ impl Claim {
 
     /// The failure of a write to its file. If the file system is full, others may have to make room.
     pub fn unwritable(&self, cause: &io::Error) -> DataFusionError {
-        let (error, scratch) = (write_error(cause), &mut self.disk.usage.lock().scratch);
-        let room = scratch.total();
-        let is_largest = error.state == SqlState::DISK_FULL
-            && room >= LEAST_TO_BLAME.0
-            && !scratch.make_room(self.query, line_within(room), room);
-        raise(if is_largest { Failure::Outgrown(error) } else { Failure::Worker(error) })
+        match write_error(cause) {
+            error if error.state == SqlState::DISK_FULL => {
+                raise(self.no_space(error, Instant::now()))
+            }
+            error => raise(Failure::Worker(error)),
+        }
+    }
+
+    fn no_space(&self, error: Error, now: Instant) -> Failure {
+        let Usage { scratch, no_space, .. } = &mut *self.disk.usage.lock();
+        let recent = no_space.take().filter(|it| now < it.end + FULL_AGAIN_AFTER);
+        let since = no_space.insert(recent.map_or(now, |it| it.start)..now).start;
+        let (room, line) = (scratch.total(), line_within(scratch.total()));
+        let is_largest = room >= LEAST_TO_BLAME.0
+            && match now < since + FULL_BEFORE_EVICTION {
+                true => scratch.next_to_go(Some(self.query), line, room) == Some(self.query),
+                false => !scratch.make_room(self.query, line, room),
+            };
+        if is_largest { Failure::NoSpace(error) } else { Failure::Worker(error) }
     }
 }
 
@@ -402,10 +423,22 @@ mod tests {
         large.grow(1 << 20).unwrap();
         assert!([&large, &small].iter().all(|it| matches!(full(it), Some(Failure::Worker(_)))));
         large.grow(100 << 20).unwrap();
-        assert!(matches!(full(&large), Some(Failure::Outgrown(_))));
+        assert!(matches!(full(&large), Some(Failure::NoSpace(_))));
         assert!(disk.evicted().is_empty());
-        assert!(matches!(full(&small), Some(Failure::Worker(_))));
+        let later = Instant::now() + FULL_BEFORE_EVICTION;
+        assert!(matches!(small.no_space(Error::internal(""), later), Failure::Worker(_)));
         assert!(disk.check(QueryId(1)).is_err() && disk.check(QueryId(2)).is_ok());
+    }
+
+    #[test]
+    fn big4_a_file_system_that_is_full_for_a_moment_now_and_then_evicts_nobody() {
+        let (disk, start) = (Disk::new(Bytes::mib(1000)), Instant::now());
+        let (large, small) = (disk.claim(QueryId(1)), disk.claim(QueryId(2)));
+        large.grow(100 << 20).unwrap();
+        for second in [0, 1, 7, 100, 107] {
+            small.no_space(Error::internal(""), start + Duration::from_secs(second));
+        }
+        assert!(disk.evicted().is_empty());
     }
 
     #[test]

@@ -86,7 +86,12 @@ impl Holdings {
     }
 
     /// Ties go against the `asker`.
-    fn next_to_go(&self, asker: Option<QueryId>, line: u64, own_line: u64) -> Option<QueryId> {
+    pub(crate) fn next_to_go(
+        &self,
+        asker: Option<QueryId>,
+        line: u64,
+        own_line: u64,
+    ) -> Option<QueryId> {
         if self.total <= line.min(own_line) {
             return None;
         }

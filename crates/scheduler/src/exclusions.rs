@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pivotwell_protocol::WorkerId;
+use pivotwell_protocol::{StageId, WorkerId};
 
 use crate::context::Context;
 use crate::ledger::Attempt;
@@ -34,6 +34,8 @@ pub struct Exclusions {
     has_excluded_all: bool,
     complaints: Complaints,
     filled_disks: BTreeSet<WorkerId>,
+    /// When each slice first met a full file system.
+    cramped_since: BTreeMap<(StageId, usize), Duration>,
 }
 
 impl Exclusions {
@@ -81,12 +83,17 @@ impl Exclusions {
 
     /// As [`Self::exclude`], for a worker whose disk the query has filled. That seldom passes soon.
     pub fn exclude_filled(&mut self, cx: &mut Context<'_>, worker: WorkerId) -> bool {
-        self.filled_disks.insert(worker);
         self.exclude_for(cx, worker, FIRST_EXCLUSION_OF_A_HOLDER)
     }
 
-    pub fn has_filled(&self, worker: WorkerId) -> bool {
-        self.filled_disks.contains(&worker)
+    /// Says whether the query had found that worker's disk full before.
+    pub fn note_full_disk(&mut self, worker: WorkerId) -> bool {
+        !self.filled_disks.insert(worker)
+    }
+
+    /// Returns for how long the attempt's slice has been meeting full file systems.
+    pub fn note_no_space(&mut self, attempt: &Attempt, now: Duration) -> Duration {
+        now - *self.cramped_since.entry((attempt.stage, attempt.slice)).or_insert(now)
     }
 
     fn exclude_for(&mut self, cx: &mut Context<'_>, worker: WorkerId, least: Duration) -> bool {
@@ -129,11 +136,29 @@ impl Exclusions {
         let holder = complaint.holder;
         let is_slow = self.complaints.add(complaint, cx.workers.count(), cx.now);
         if is_slow {
-            cx.workers.rest(holder, cx.now);
-            let length = self.lengthen(holder, FIRST_EXCLUSION_OF_A_HOLDER);
-            self.slow.insert(holder, cx.now + length);
+            self.call_slow(cx, holder);
         }
         is_slow
+    }
+
+    /// The same for a holder that keeps stalling.
+    pub fn relieve(&mut self, cx: &mut Context<'_>, holder: WorkerId) -> bool {
+        let is_spared = self.trusted(cx.workers).any(|(id, _)| id != holder)
+            && self.complaints.relieve(holder, cx.workers.count());
+        if is_spared {
+            self.call_slow(cx, holder);
+        }
+        is_spared
+    }
+
+    fn call_slow(&mut self, cx: &mut Context<'_>, holder: WorkerId) {
+        cx.workers.rest(holder, cx.now);
+        let length = self.lengthen(holder, FIRST_EXCLUSION_OF_A_HOLDER);
+        self.slow.insert(holder, cx.now + length);
+    }
+
+    pub fn is_relieved(&self, holder: WorkerId) -> bool {
+        self.complaints.is_relieved(holder)
     }
 
     /// Avoids the loser of a race for a while, if it lost by far. The two attempts had the same

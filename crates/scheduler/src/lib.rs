@@ -23,6 +23,7 @@ mod restarts;
 mod scheduler;
 mod shares;
 mod slow_holders;
+mod stalls;
 mod stragglers;
 mod timeouts;
 mod trace;

@@ -227,7 +227,11 @@ impl Scheduler {
     }
 
     fn report(&mut self, worker: WorkerId, report: Report, actions: &mut Vec<Action>) {
-        if self.workers.hear(worker, self.now) {
+        let absence = self.workers.hear(worker, self.now);
+        if let Some(lost) = absence.lost_to_stalls {
+            self.with_each_query(actions, |execution, cx| execution.weigh_stalls(cx, worker, lost));
+        }
+        if absence.was_silent {
             self.with_each_query(actions, |execution, cx| execution.welcome_back(cx, worker));
         }
         match report {

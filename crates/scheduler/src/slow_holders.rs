@@ -79,8 +79,16 @@ impl Complaints {
         *waited += now - readers.insert(reader, now).unwrap_or(now);
         readers.len() >= (workers / 4).clamp(MANY_READERS.0, MANY_READERS.1)
             && *waited >= cost_of_relief
-            && self.relieved.len() < (workers / SPARED_DIVISOR).max(1)
-            && self.relieved.insert(holder)
+            && self.relieve(holder, workers)
+    }
+
+    /// Says whether that is new, and whether so many `workers` can spare `holder`.
+    pub fn relieve(&mut self, holder: WorkerId, workers: usize) -> bool {
+        self.relieved.len() < (workers / SPARED_DIVISOR).max(1) && self.relieved.insert(holder)
+    }
+
+    pub fn is_relieved(&self, holder: WorkerId) -> bool {
+        self.relieved.contains(&holder)
     }
 
     /// Lets `holder` be judged anew. Says whether the query was doing without it.

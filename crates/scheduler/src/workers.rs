@@ -14,6 +14,7 @@ use crate::restarts::LONGEST_RESTART;
 use crate::shares::CostCalibration;
 use crate::shares::Shares;
 use crate::slow_holders::Rests;
+use crate::stalls::StallStreak;
 use crate::stragglers::Slowness;
 use crate::timeouts::{self, SilenceTimeout};
 
@@ -70,8 +71,17 @@ pub struct Worker {
     /// The number of the last task that it was sent, among those of all workers.
     last_task: u64,
     pub(crate) heard_at: Duration,
+    stalls: StallStreak,
     /// As it was last told.
     pub pace: Pace,
+}
+
+/// What a worker's sign of life has put an end to.
+#[derive(Default)]
+pub struct Absence {
+    pub was_silent: bool,
+    /// Set if it was one of a [`StallStreak`].
+    pub lost_to_stalls: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -288,6 +298,7 @@ impl Workers {
                 slowness: Slowness::default(),
                 last_task: 0,
                 heard_at: now,
+                stalls: StallStreak::default(),
                 pace: Pace::default(),
             },
         );
@@ -343,18 +354,19 @@ impl Workers {
         });
     }
 
-    /// Notes a sign of life, and says whether the worker had been silent.
-    pub fn hear(&mut self, id: WorkerId, now: Duration) -> bool {
+    /// Notes a sign of life.
+    pub fn hear(&mut self, id: WorkerId, now: Duration) -> Absence {
         let count = self.all.len();
-        let Some(worker) = self.all.get_mut(&id) else { return false };
-        self.silence_timeout.observe(now.saturating_sub(worker.heard_at), now, count);
-        worker.heard_at = now;
+        let Some(worker) = self.all.get_mut(&id) else { return Absence::default() };
+        let silence = now.saturating_sub(replace(&mut worker.heard_at, now));
+        self.silence_timeout.observe(silence, now, count);
+        let lost_to_stalls = worker.stalls.observe(silence, worker.pace.beat);
         let was_silent = worker.liveness == Liveness::Silent;
         if was_silent {
             self.update(id, |worker| worker.liveness = Liveness::Active);
             self.links.forget_calls_to(id);
         }
-        was_silent
+        Absence { was_silent, lost_to_stalls }
     }
 
     /// Does not hold against the workers a time during which the coordinator was not listening.

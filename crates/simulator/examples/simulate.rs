@@ -1,5 +1,6 @@
 //! `simulate FIRST COUNT` plays that many seeds, each plain, with takeovers, with failovers, with
-//! poison, with hazards, with draws and with stalls, and prints what they reached or which ones failed.
+//! poison, with hazards, with draws, with stalls and with thrashing, and prints what they reached or
+//! which ones failed.
 
 use std::process::ExitCode;
 

@@ -109,8 +109,25 @@ pub fn simulate_stalls(seed: u64) -> Result<Coverage, String> {
     play().map_err(|broken| format!("with {stalls:?}, seed {seed}: {broken}"))
 }
 
+/// One worker stands still for most of the time, and wakes just long enough to be read from.
+pub fn simulate_thrashing(seed: u64) -> Result<Coverage, String> {
+    let mut random = Random::seed_from_u64(seed);
+    let length = Duration::from_millis([500, 1_000, 3_000][random.random_range(0..3)]);
+    let stalls =
+        world::Stalls { every: length + Duration::from_millis(150), length, in_turn: false };
+    let mut scenario =
+        world::Scenario { stalls: Some(stalls), ..world::Scenario::random(&mut random) };
+    (scenario.workers, scenario.longest_task) = (scenario.workers.clamp(2, 64), 1_000);
+    scenario.faults *= u32::from(seed.is_multiple_of(4));
+    if random.random_bool(0.5) {
+        scenario.cases = vec![queries::Builder::hazardous_case(&mut random)];
+    }
+    let played = world::World::new(scenario, random).run();
+    played.map_err(|broken| format!("with {stalls:?}, seed {seed}: {broken}"))
+}
+
 /// All the ways to play a seed.
-pub const KINDS: [fn(u64) -> Result<Coverage, String>; 7] = [
+pub const KINDS: [fn(u64) -> Result<Coverage, String>; 8] = [
     simulate,
     simulate_takeovers,
     simulate_failovers,
@@ -118,6 +135,7 @@ pub const KINDS: [fn(u64) -> Result<Coverage, String>; 7] = [
     simulate_hazards,
     simulate_draws,
     simulate_stalls,
+    simulate_thrashing,
 ];
 
 fn play(seed: u64, troubles: u32) -> Result<Coverage, String> {

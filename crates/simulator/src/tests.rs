@@ -13,7 +13,7 @@ use crate::queries::{Builder, Case};
 use crate::world::{HANG, Scenario, World};
 use crate::{
     Coverage, KINDS, Random, simulate, simulate_draws, simulate_failovers, simulate_hazards,
-    simulate_poison, simulate_stalls, simulate_takeovers,
+    simulate_poison, simulate_stalls, simulate_takeovers, simulate_thrashing,
 };
 
 #[test]
@@ -111,6 +111,11 @@ fn n14_queries_end_in_time_while_workers_stall_in_turn() {
     {
         assert!(reached.contains_key(rare), "no seed reached: {rare}");
     }
+}
+
+#[test]
+fn the_promises_hold_while_a_worker_thrashes() {
+    (0..600).into_par_iter().try_for_each(|seed| simulate_thrashing(seed).map(drop)).unwrap();
 }
 
 /// Each of two stalls had a volatile filter's rows drawn again, until a `LIMIT` had too few.

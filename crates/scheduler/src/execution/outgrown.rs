@@ -1,13 +1,18 @@
 //! A task that is too much for one worker's memory or disk may still fit another's.
 
+use std::time::Duration;
+
 use pivotwell_protocol::Error;
 
 use super::QueryExecution;
+use super::recovery::MAX_FAILURES;
 use crate::context::Context;
 use crate::ledger::Attempt;
 
 /// Each try fills a disk, so a slice that is too large for all of them must not try them all.
 const MOST_DISKS_FILLED: u32 = 3;
+/// Something else may have filled a file system. It has as long to pass as any other trouble of a worker.
+const LONGEST_WAIT_FOR_SPACE: Duration = Duration::from_secs(15);
 
 impl QueryExecution {
     /// Goes on with the workers that have more memory, if there are any.
@@ -27,11 +32,23 @@ impl QueryExecution {
     /// Goes on without that worker, if there is another.
     pub(super) fn outgrow_disk(&mut self, cx: &mut Context<'_>, attempt: &Attempt, error: Error) {
         // A disk that was full already says nothing of this slice's size.
-        let was_full = self.exclusions.has_filled(attempt.worker);
+        let was_full = self.exclusions.note_full_disk(attempt.worker);
         match self.exclusions.exclude_filled(cx, attempt.worker) {
             true if was_full => {}
             true => self.count_failure(cx, attempt, error, MOST_DISKS_FILLED),
             false => self.fail(error),
+        }
+    }
+
+    /// The same if the file system is full before the budget is, but only once that has lasted.
+    pub(super) fn lack_space(&mut self, cx: &mut Context<'_>, attempt: &Attempt, error: Error) {
+        let was_full = self.exclusions.note_full_disk(attempt.worker);
+        let most = match self.exclusions.note_no_space(attempt, cx.now) < LONGEST_WAIT_FOR_SPACE {
+            true => MAX_FAILURES,
+            false => MOST_DISKS_FILLED,
+        };
+        if !(self.exclusions.exclude(cx, attempt.worker) && was_full) {
+            self.count_failure(cx, attempt, error, most);
         }
     }
 }

@@ -29,7 +29,7 @@ use crate::ledger::{
 use crate::workers::Liveness;
 
 /// A slice that has failed this often fails its query. The pauses between its tries add up to 15 s.
-const MAX_FAILURES: u32 = 12;
+pub(super) const MAX_FAILURES: u32 = 12;
 /// For damage or a broken link they add up to 45 s, as long as a silent holder is waited for.
 const MAX_FAILURES_BY_FAULTS: u32 = 18;
 const MAX_STARTS: u32 = 8;
@@ -60,6 +60,7 @@ impl QueryExecution {
                 return self.outgrow_memory(cx, &attempt, error);
             }
             Failure::Outgrown(error) => return self.outgrow_disk(cx, &attempt, error),
+            Failure::NoSpace(error) => return self.lack_space(cx, &attempt, error),
             Failure::Query(error) => return self.fail(error),
             Failure::Fatal(_) => return self.poison.suspect(&attempt),
             Failure::Refused { join, needed, available } => {
@@ -350,9 +351,11 @@ impl QueryExecution {
                 return;
             }
             // A replacement may have too few rows for a `LIMIT`, which has spare ones for one loss only.
-            let is_risky = self.has_answered() && self.suspicions.have_recurred()
-                || self.suspicions.have_proved_false();
-            if is_risky && cx.is(output.holder, Liveness::Silent) {
+            let is_risky = self.has_answered()
+                && self.suspicions.have_recurred()
+                && places.iter().any(|place| self.planner.counts_rows_of(place.0));
+            let is_worth_a_wait = is_risky || self.suspicions.may_be_a_stall(output.holder, cx.now);
+            if is_worth_a_wait && cx.is(output.holder, Liveness::Silent) {
                 return;
             }
             for broadcast in readers().flat_map(|reader| reader.stage.fragment.broadcasts()) {

@@ -10,7 +10,8 @@
 //!
 //! Each false alarm also lengthens the query's *grace*, the time for which a suspect's outputs are
 //! used as if nothing had happened. So stalls that recur end up costing only their own time, even
-//! where work cannot be kept.
+//! where work cannot be kept. A worker that hardly does anything but stall is called slow, and stays so
+//! when it speaks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -40,6 +41,7 @@ pub struct Suspicions {
     grace: Duration,
     /// How many suspicions the query has had.
     raised: u32,
+    longest_absence: Duration,
     /// When each former suspect came back.
     cleared_at: BTreeMap<WorkerId, Duration>,
 }
@@ -61,8 +63,9 @@ impl Suspicions {
         self.raised > 1
     }
 
-    pub fn have_proved_false(&self) -> bool {
-        !self.cleared_at.is_empty()
+    /// Whether a suspect has not yet been away for much longer than others that came back.
+    pub fn may_be_a_stall(&self, worker: WorkerId, now: Duration) -> bool {
+        self.suspects.get(&worker).is_some_and(|it| now < it.since + 2 * self.longest_absence)
     }
 
     /// Whether some attempts may be holding slots that they cannot use.
@@ -102,6 +105,36 @@ impl QueryExecution {
             && self.exclusions.complain(cx, Complaint { reader, holder, cost_of_relief })
         {
             self.suspect(cx, holder);
+        }
+    }
+
+    /// `worker` has spoken again, and has `lost` so much time to one stall after another.
+    pub fn weigh_stalls(&mut self, cx: &mut Context<'_>, worker: WorkerId, lost: Duration) {
+        if self.deployment.workers().contains(&worker)
+            && lost >= self.time_to_recompute(worker, cx.workers.slots())
+            && self.exclusions.relieve(cx, worker)
+        {
+            self.suspect(cx, worker);
+            // Those who have waited for it all this time have not been working.
+            let since = cx.now.saturating_sub(lost);
+            self.suspicions.suspects.entry(worker).and_modify(|it| it.since = since);
+            self.keep_avoiding(cx, worker);
+        }
+    }
+
+    /// A worker that is called slow has ended a silence. Only what cannot be recomputed is read from it.
+    fn keep_avoiding(&mut self, cx: &Context<'_>, worker: WorkerId) {
+        let Some(suspect) = self.suspicions.suspects.get_mut(&worker) else { return };
+        suspect.reason = DiscardReason::WorkerSlow;
+        let since = suspect.since;
+        self.resume_attempts(cx, worker, since);
+        self.ledger.restore_outputs(worker);
+        self.end_grace(cx, worker);
+    }
+
+    fn resume_attempts(&mut self, cx: &Context<'_>, worker: WorkerId, since: Duration) {
+        for id in self.ledger.reinstate(since.min(cx.now)..cx.now, |it| it.worker == worker) {
+            self.suspicions.forget(id);
         }
     }
 
@@ -184,7 +217,7 @@ impl QueryExecution {
                 true => Duration::ZERO,
                 false => since.saturating_sub(attempt.started_at),
             };
-            self.suspicions.stranded.insert((worker, id), since + worked);
+            self.suspicions.stranded.entry((worker, id)).or_insert(since + worked);
         }
     }
 
@@ -206,19 +239,21 @@ impl QueryExecution {
 
     /// A suspect is well again. All of its work that has not been replaced counts as before.
     pub fn welcome_back(&mut self, cx: &mut Context<'_>, worker: WorkerId) {
+        if self.exclusions.is_relieved(worker) {
+            return self.keep_avoiding(cx, worker);
+        }
         let Some(Suspect { since, reason, .. }) = self.suspicions.suspects.remove(&worker) else {
             return;
         };
         self.suspicions.take_stranded_by(worker);
         if reason != DiscardReason::WorkerSlow {
-            let Suspicions { grace, cleared_at, .. } = &mut self.suspicions;
-            let enough = 2 * cx.now.saturating_sub(since);
-            *grace = enough.clamp(*grace, FIRST_GRACE.max(2 * *grace));
+            let Suspicions { grace, longest_absence, cleared_at, .. } = &mut self.suspicions;
+            let absence = cx.now.saturating_sub(since);
+            *grace = (2 * absence).clamp(*grace, FIRST_GRACE.max(2 * *grace));
+            *longest_absence = absence.max(*longest_absence);
             cleared_at.insert(worker, cx.now);
         }
-        for id in self.ledger.reinstate(since.min(cx.now)..cx.now, |it| it.worker == worker) {
-            self.suspicions.forget(id);
-        }
+        self.resume_attempts(cx, worker, since);
         let (slices, needless) = self.ledger.take_back(worker);
         self.ledger.restore_outputs(worker);
         self.dismiss(cx, needless, DiscardReason::Outrun);

@@ -16,9 +16,11 @@ use crate::faults::{Fault, Strike};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Stalls {
-    /// From the beginning of one to that of the next, on another worker. They may overlap.
+    /// From the beginning of one to that of the next. They may overlap.
     pub every: Duration,
     pub length: Duration,
+    /// If not, they all strike the first worker.
+    pub in_turn: bool,
 }
 
 #[derive(Default)]
@@ -42,7 +44,7 @@ impl Stalls {
         let mut pick =
             |millis: [u64; 4]| Duration::from_millis(*millis.choose(random).unwrap_or(&0));
         let (every, length) = (pick([700, 2_000, 5_000, 10_000]), pick([900, 1_500, 3_000, 8_000]));
-        Self { every: every.max(length * 3 / workers), length }
+        Self { every: every.max(length * 3 / workers), length, in_turn: true }
     }
 }
 
@@ -62,8 +64,9 @@ impl OpenReads {
 
 impl World {
     pub(super) fn stall(&mut self, turn: usize) {
-        let Some(Stalls { every, length }) = self.stalls else { return };
-        self.strike(turn % self.nodes.len(), Strike { fault: Fault::Pause, duration: length });
+        let Some(Stalls { every, length, in_turn }) = self.stalls else { return };
+        let node = if in_turn { turn % self.nodes.len() } else { 0 };
+        self.strike(node, Strike { fault: Fault::Pause, duration: length });
         self.at(self.now + every, Happening::Stall { turn: turn + 1 });
         // Stalls lose nothing, so all of them together excuse no more than a single fault does.
         self.witnesses.iter_mut().for_each(|witness| witness.strikes += u32::from(turn == 0));

@@ -71,3 +71,62 @@ fn big1_a_worker_whose_disk_was_full_is_tried_again_and_later_each_time() {
     });
     assert_eq!(waits, [2, 4, 8]);
 }
+
+#[test]
+fn run11_a_holder_that_only_wakes_for_moments_no_longer_ends_its_replacement() {
+    let (mut story, others, probes) = Story::with_a_silent_holder();
+    let holder = WORKERS.into_iter().find(|it| !others.contains(it)).unwrap();
+    story.running.extend(probes.clone());
+    for _ in 0..10 {
+        let report = Report::Heartbeat(Heartbeat::default());
+        story.step(Event::Reported { worker: holder, report });
+        story.hear_only(&others);
+        let is_cancelled = |it: &mut (_, Task)| story.cancelled.contains(&it.1.attempt);
+        for (worker, task) in story.running.extract_if(.., is_cancelled).collect::<Vec<_>>() {
+            story.end(worker, &task, Err(Failure::Cancelled));
+        }
+    }
+    let again = story.running.iter().find(|(_, task)| task.stage < probes[0].1.stage);
+    assert!(again.is_some_and(|(worker, _)| others.contains(worker)));
+}
+
+#[test]
+fn run12_after_a_false_alarm_unread_random_rows_are_still_made_again_soon() {
+    let mut random = Random::seed_from_u64(0);
+    let mut builder = Builder::new(100_000, &mut random);
+    let scan = builder.scan(vec![vec![Some(1); 2]; 100], 1.0, 1);
+    let groups = builder.random_groups(scan);
+    let case = builder.finish(groups, Settings::default());
+    let mut story = Story::begin(case.query, case.settings, false);
+    story.hear_only(&WORKERS[..2]);
+    story.hear_only(&WORKERS);
+    let scan = story.running[0].1.stage;
+    while let Some(at) = story.running.iter().position(|it| it.1.stage == scan) {
+        let (worker, task) = story.running.remove(at);
+        story.finish(worker, &task);
+    }
+    for _ in 0..4 {
+        story.hear_only(&WORKERS[1..]);
+        let is_copy = |it: &mut (_, Task)| it.0 != WORKERS[0] && it.1.stage != scan;
+        for (worker, task) in story.running.extract_if(.., is_copy).collect::<Vec<_>>() {
+            story.finish(worker, &task);
+        }
+    }
+    assert!(story.running.iter().any(|(_, task)| task.stage == scan));
+}
+
+#[test]
+fn big4_full_file_systems_fail_a_query_only_after_a_quarter_of_a_minute() {
+    let mut story = Story::in_mid_probe();
+    while story.outcome.is_none() && story.now.as_secs() < 100 {
+        match story.running.pop() {
+            Some((worker, task)) => {
+                let error = Error::new(SqlState::DISK_FULL, "no room");
+                story.end(worker, &task, Err(Failure::NoSpace(error)))
+            }
+            None => story.hear_only(&WORKERS),
+        }
+    }
+    assert_eq!(story.outcome, Some(Err(SqlState::DISK_FULL)));
+    assert!((15..30).contains(&story.now.as_secs()), "{:?}", story.now);
+}
