@@ -34,7 +34,7 @@ pub struct Exclusions {
     has_excluded_all: bool,
     complaints: Complaints,
     filled_disks: BTreeSet<WorkerId>,
-    /// When each slice first met a full file system.
+    /// When each slice first had to wait for room.
     cramped_since: BTreeMap<(StageId, usize), Duration>,
 }
 
@@ -91,8 +91,8 @@ impl Exclusions {
         !self.filled_disks.insert(worker)
     }
 
-    /// Returns for how long the attempt's slice has been meeting full file systems.
-    pub fn note_no_space(&mut self, attempt: &Attempt, now: Duration) -> Duration {
+    /// Returns for how long the attempt's slice has been short of room.
+    pub fn note_no_room(&mut self, attempt: &Attempt, now: Duration) -> Duration {
         now - *self.cramped_since.entry((attempt.stage, attempt.slice)).or_insert(now)
     }
 

@@ -19,7 +19,7 @@ use crate::stragglers::Slowness;
 use crate::timeouts::{self, SilenceTimeout};
 
 /// After this long a worker's stream is ended, and what it holds is given up for good.
-const DEAD_AFTER: Duration = Duration::from_secs(60);
+pub const DEAD_AFTER: Duration = Duration::from_secs(60);
 /// A worker is sent tasks far beyond its slots only if it has this much memory for each.
 const MEMORY_FOR_A_TASK: Bytes = Bytes::mib(256);
 /// A user with so many queries in very long calls on a worker gets no room beside them. Each further
@@ -101,6 +101,8 @@ pub struct Workers {
     /// By address, the degraded workers that have begun to restart, and until when each is expected
     /// back.
     restarting: BTreeMap<String, Duration>,
+    /// By name, the memory of the workers that have lately left, and when they were last heard.
+    departed: BTreeMap<String, (Bytes, Duration)>,
     slots: u32,
     tasks_sent: u64,
     pub cost_calibration: CostCalibration,
@@ -271,6 +273,7 @@ impl Workers {
 
     pub fn add(&mut self, id: WorkerId, hello: Hello, now: Duration) {
         self.restarting.retain(|address, until| *address != hello.address && now < *until);
+        self.departed.retain(|name, (_, at)| *name != hello.name && now < *at + DEAD_AFTER);
         self.by_disk.insert(hello.disk.id, id);
         self.by_address.insert(hello.address.clone(), id);
         let (memory_peak, running) = (Bytes(0), BTreeSet::new());
@@ -317,11 +320,20 @@ impl Workers {
         self.restarting.values().any(|&until| now < until)
     }
 
+    /// The memory of each worker that is silent or may be restarting, and so may soon take work again.
+    pub fn expected_back(&self, now: Duration) -> impl Iterator<Item = Bytes> {
+        let away = self.all.values().filter(|it| it.liveness == Liveness::Silent || it.draining);
+        let departed = self.departed.values().filter(move |(_, at)| now < *at + DEAD_AFTER);
+        away.map(|it| it.hello.memory_budget).chain(departed.map(|it| it.0))
+    }
+
     pub fn remove(&mut self, id: WorkerId) -> Option<Worker> {
         self.leaving.remove(&id);
         self.update(id, |worker| worker.liveness = Liveness::Silent);
         let worker = self.all.remove(&id)?;
         self.by_address.remove(&worker.hello.address);
+        self.departed
+            .insert(worker.hello.name.clone(), (worker.hello.memory_budget, worker.heard_at));
         self.links.forget(id);
         self.is_changed = true;
         Some(worker)

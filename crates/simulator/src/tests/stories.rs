@@ -144,7 +144,11 @@ impl Story {
     }
 
     fn hello(&mut self, worker: WorkerId, at: WorkerId) {
-        let (name, address, memory_budget) = (at.to_string(), at.to_string(), Bytes::mib(4096));
+        self.hello_with(worker, at, Bytes::mib(4096));
+    }
+
+    fn hello_with(&mut self, worker: WorkerId, at: WorkerId, memory_budget: Bytes) {
+        let (name, address) = (at.to_string(), at.to_string());
         let report = Report::Hello(Hello {
             name,
             address,

@@ -13,6 +13,15 @@ impl Story {
         story.hear_only(&others);
         (story, others, probes)
     }
+
+    fn fail_until_the_end(&mut self, failure: &Failure) {
+        while self.outcome.is_none() && self.now.as_secs() < 100 {
+            match self.running.pop() {
+                Some((worker, task)) => self.end(worker, &task, Err(failure.clone())),
+                None => self.hear_only(&WORKERS),
+            }
+        }
+    }
 }
 
 #[test]
@@ -118,15 +127,26 @@ fn run12_after_a_false_alarm_unread_random_rows_are_still_made_again_soon() {
 #[test]
 fn big4_full_file_systems_fail_a_query_only_after_a_quarter_of_a_minute() {
     let mut story = Story::in_mid_probe();
-    while story.outcome.is_none() && story.now.as_secs() < 100 {
-        match story.running.pop() {
-            Some((worker, task)) => {
-                let error = Error::new(SqlState::DISK_FULL, "no room");
-                story.end(worker, &task, Err(Failure::NoSpace(error)))
-            }
-            None => story.hear_only(&WORKERS),
-        }
-    }
+    story.fail_until_the_end(&Failure::NoSpace(Error::new(SqlState::DISK_FULL, "no room")));
     assert_eq!(story.outcome, Some(Err(SqlState::DISK_FULL)));
     assert!((15..30).contains(&story.now.as_secs()), "{:?}", story.now);
+}
+
+#[test]
+fn run14_a_worker_that_may_have_the_room_is_waited_for_until_it_counts_as_dead() {
+    let no_memory = Failure::Query(Error::new(SqlState::OUT_OF_MEMORY, "no room"));
+    let no_disk = Failure::Outgrown(Error::new(SqlState::DISK_FULL, "no room"));
+    for (failure, has_left) in
+        [(&no_memory, false), (&no_memory, true), (&no_disk, false), (&no_disk, true)]
+    {
+        let (mut story, worker) = (Story::in_mid_probe(), WorkerId(3));
+        story.hello_with(worker, worker, Bytes::mib(8192));
+        match has_left {
+            true => story.step(Event::Disconnected { worker }),
+            false => story.hear_only(&WORKERS),
+        }
+        story.running.retain(|it| it.0 != worker);
+        story.fail_until_the_end(failure);
+        assert!((60..70).contains(&story.now.as_secs()), "{failure:?}: {:?}", story.now);
+    }
 }
