@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import re
 from collections.abc import Iterator
+from pathlib import Path
 
 import psycopg
 import pyarrow.parquet
@@ -17,6 +18,7 @@ from harness.shell import Shell
 from tests.conftest import TABLES
 
 ENDLESS = "SELECT max(md5(value::text)) FROM generate_series(1, 1000000000000)"
+MOST_MISSED = 0.09
 #: Each with the step that must come first.
 SLOW = {
     "filter": (
@@ -72,7 +74,15 @@ def explained(client: Client, sql: str, **settings) -> str:
 
 
 def processor_seconds(cluster: Cluster) -> float:
-    return sum(worker.processor_seconds for worker in cluster.workers)
+    """Without the threads that tick even when no query runs, and use more the longer it waits."""
+    seconds = 0.0
+    for worker in cluster.workers:
+        seconds += worker.processor_seconds
+        for thread in Path(f"/proc/{worker.pid}/task").iterdir():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if (thread / "comm").read_text().strip() in ("tokio-rt-worker", "watchdog"):
+                    seconds -= int((thread / "schedstat").read_text().split()[0]) / 1e9
+    return seconds
 
 
 @pytest.mark.alone
@@ -89,7 +99,7 @@ def test_the_slow_step_is_named_and_the_steps_add_up_to_the_workers_time(databas
         f"{cause}: {counted:.2f} of {measured:.2f} s, {steps[0].cpu_seconds:.2f} in {steps[0].step}"
     )
     assert re.search(step, steps[0].step), steps
-    assert counted == pytest.approx(measured, rel=0.1)
+    assert counted == pytest.approx(measured, rel=MOST_MISSED)
     for total in (result.record.cpu_seconds, sum(it.cpu_seconds for it in part(result, "workers"))):
         assert total == pytest.approx(counted, abs=1e-4)
 
@@ -98,13 +108,12 @@ SHUFFLE = "SELECT count(*), max(a.note || b.note) FROM scans a JOIN scans b ON a
 
 
 @pytest.mark.alone
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="run10: over a tenth can be missed")
 def test_run10_a_shuffles_processor_time_adds_up_to_the_workers(database):
     before = processor_seconds(database.cluster)
     result = database.client.run(SHUFFLE, join_strategy="shuffle", adaptive="off")
     measured = processor_seconds(database.cluster) - before
     print(f"shuffle: {result.record.cpu_seconds:.2f} of {measured:.2f} s")
-    assert result.record.cpu_seconds == pytest.approx(measured, rel=0.1)
+    assert result.record.cpu_seconds == pytest.approx(measured, rel=MOST_MISSED)
 
 
 def test_a_shuffle_counts_its_rows_bytes_and_peers(database):

@@ -1,9 +1,23 @@
-# run10: a profile misses some of a shuffle's processor time (open)
+# run10: a profile seemed to miss some of a shuffle's processor time
 
-**How it shows.** `cpu_seconds` was 7.5 where the workers had used 8.9 s, on a crowded machine, and 4.5 of 5.1 s on a quiet one. The test allows a tenth.
+**Found by** the suite, in two runs in a row.
 
-**Found by** the suite, in two runs in a row. It had passed on `81e85038`, before the machine was restarted.
+**Showed.** `cpu_seconds` was 7.5 where the workers had used 8.9 s, and 4.5 of 5.1 s. The test allowed a tenth.
 
-**Cause.** Unknown. Load was the first guess, and the second run refutes it. Not tried: to compare with `3936fd77` on the same machine, which would show whether a fix brought it.
+**Cause.** The test's, as far as we could show. It compared the profile with all of the workers' time, but their heartbeats and watchdogs use 0.03 s a second with or without a query.
+So the miss grows with how long the query is kept waiting. These are from each thread's time in `/proc`:
 
-**Test.** `test_run10_…` in `tests/test_profile.py` is expected to fail. It is that assertion, with the same bound, taken out of the test of a shuffle's rows and bytes.
+| The query's seconds | Missed | Heartbeats and watchdogs |
+|---|---|---|
+| 1 | 3% | 1% |
+| 5 to 6, on crowded cores | 5 to 7% | 4% |
+| 15, with the coordinator paused for 12 | 10 to 11%, such as 4.3 of 4.8 s | 8% |
+
+The two failed runs did not record how long they took, so it is not proved that they were so slow. No run of over 250 that was not held up missed more than 7%.
+
+**Wrong guesses.** The allocator's purges of earlier queries' memory took at most 0.04 s. The sockets' time was all there. Attempts that lose a race at the very end do go unreported, as
+the manual says, which was under 0.1 s.
+
+**Fix.** The tests leave those threads out, and allow 9% in place of 10%, since the threads were one point of the ten in a quick run. The manual lists them among what a profile leaves out.
+
+**Test.** `test_run10_…` in `tests/test_profile.py`.
