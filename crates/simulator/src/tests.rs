@@ -135,6 +135,13 @@ fn run9_poison_is_found_although_each_crash_makes_its_query_start_over() {
     assert!(simulate_poison(72_326_145).unwrap().0.contains_key("poison was found"));
 }
 
+/// Its request got the epoch of a stale one, which a failover had taken back.
+#[test]
+fn a_client_that_was_refused_gets_no_page_of_another_request() {
+    let reached = simulate_failovers(73_008_105).unwrap().0;
+    assert!(reached.contains_key("queries that could not go on from their journal"));
+}
+
 #[test]
 fn r13_a_silent_worker_keeps_a_page_whose_marks_are_made_again() {
     simulate_takeovers(10_014_210).unwrap();

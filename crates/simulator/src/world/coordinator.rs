@@ -267,10 +267,7 @@ impl World {
         account.epoch += 1;
         let term = Term { query, epoch: account.epoch };
         let client = match by {
-            Claimant::Client => {
-                account.reading = Some((at, term.epoch));
-                Some(account.bookmark(witness))
-            }
+            Claimant::Client => Some(account.bookmark(witness)),
             Claimant::Adopter(_) => None,
             Claimant::Stale(bookmark) => Some(bookmark),
         };
@@ -294,6 +291,9 @@ impl World {
                 return self.commit(at, term, Write::End(Err(error), Totals::default()));
             }
         };
+        if matches!(by, Claimant::Client) {
+            account.reading = Some((at, term.epoch));
+        }
         self.coverage.note(match client.map(|it| it.rows) {
             None => "a query was adopted without its client",
             Some(Rows(0)) => "a query was taken over",
