@@ -12,3 +12,5 @@ so a query that fails everywhere still runs out of workers and ends.
 **Cost.** A worker that stays broken fails a task of each long query now and then. A holder that stays unreadable loses what it has made meanwhile.
 
 **Test.** `big1_…` in the simulator's stories.
+
+**Second try,** by an independent test of the core. The first reproduction passed. It found [big4](big4-a-file-system-full-for-a-moment.md).

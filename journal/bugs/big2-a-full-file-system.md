@@ -10,3 +10,5 @@ query is the largest, it goes on [elsewhere](n21-one-full-disk-failed-a-query.md
 **Cost.** The largest query on a worker whose file system something else has filled can now fail, where the task that asked used to move.
 
 **Tests.** `test_big2_…` in `tests/bugs/test_worker_room.py`, and `big2_…` in `runtime/src/disk.rs`.
+
+**Second try,** by an independent test of the core. The first reproduction passed. It found [big4](big4-a-file-system-full-for-a-moment.md).

@@ -10,3 +10,5 @@ This also covers the time in which the query has no owner, which a pin by the ne
 **Cost.** The keeper decodes the start of each such journal once.
 
 **Test.** `test_led11_…` in `tests/bugs/test_worker_room.py`.
+
+**Second try,** by an independent test of the core. Answers held through 120 takeovers while tables were replaced. Room on the disks was not measured.

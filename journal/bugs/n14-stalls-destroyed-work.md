@@ -16,3 +16,6 @@ is slower to recompute. A replaced output takes its room until older attempts ha
 **Tests.** `test_n14_…` and `test_rec12_…` in `tests/bugs/test_stalls.py`, the `n14_…` stories, and one in the transport.
 `simulate_stalls` came first. Its readers need their outputs until they end, two copies of an output are read at once, and each run has a deadline. All stalls together
 excuse no more than one fault does. Over a quarter of its first seeds hung or failed under the old scheduler.
+
+**Second try,** by an independent test of the core. No row was wrong in 14 long writes, exports and scans under stalls in turn, 134 volatile queries under 172 stalls and 13 kills, or a recorded load
+with 305 stalls, in turn or just after a pivot. No stall was aimed at a relay or a spill. It found [run11](run11-a-worker-that-only-wakes-for-moments.md) and [run12](run12-a-minutes-wait-after-a-false-alarm.md).

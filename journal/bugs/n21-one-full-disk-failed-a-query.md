@@ -12,3 +12,5 @@ Passing a `max_scratch_percent` that an administrator has lowered is still final
 **Left.** An exchange's files stay until their query ends, one key must fit one disk, and of several large queries the largest is evicted and not suspended. The documents state these limits.
 
 **Tests.** `test_n21_…` in `tests/bugs/test_worker_room.py`. Two tests in `runtime/src/disk.rs` now expect `Failure::Outgrown`.
+
+**Second try,** by an independent test of the core. The fix held without faults. With a pause it found [run14](run14-the-worker-with-room-was-away.md).

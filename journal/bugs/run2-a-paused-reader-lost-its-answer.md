@@ -18,3 +18,5 @@ only a few slots work on a wide answer.
 **Left.** A page that cannot be cut, or whose rows are far wider than estimated, can pass `max_spool` alone.
 
 **Test.** `test_run2_…` in `tests/bugs/test_long_answers.py`: an answer of ten times the spool, and as large as all the workers' disks or larger.
+
+**Second try,** by an independent test of the core. The fix held for 8 answers of up to 1.3 GB, with pauses, stalls and kills. The spool had at most 247 MiB when it was looked at.

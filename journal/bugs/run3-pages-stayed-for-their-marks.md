@@ -12,3 +12,5 @@ at the end. So no page of such a query was dropped.
 **Cost.** One more kind of order.
 
 **Test.** `test_run3_…` in `tests/bugs/test_long_answers.py`. The simulator's workers obey the order too.
+
+**Second try,** by an independent test of the core. The fix held for 8 answers of up to 1.3 GB, with pauses, stalls and kills. The spool had at most 247 MiB when it was looked at.

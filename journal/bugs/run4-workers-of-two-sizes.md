@@ -10,3 +10,5 @@ That also covers a large value, and a smaller worker that joins later.
 **Cost.** One small worker makes all workers write more rows of states. A query that fits nowhere is tried on each size of worker.
 
 **Test.** `test_run4_…` in `tests/bugs/test_worker_room.py`.
+
+**Second try,** by an independent test of the core. The fix held without faults. With a pause it found [run14](run14-the-worker-with-room-was-away.md).

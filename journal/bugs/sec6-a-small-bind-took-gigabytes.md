@@ -10,3 +10,5 @@ of input or has allocated 1 MiB. A numeric's leading zeros are never written.
 **Cost.** A Bind of over 64 KiB changes threads twice.
 
 **Test.** `test_sec6_…` in `tests/bugs/test_coordinator_memory.py`.
+
+**Second try,** by an independent test of the core. The fix held for 5 kinds of expanding parameter.

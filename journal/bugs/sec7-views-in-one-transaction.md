@@ -9,3 +9,5 @@
 **Cost.** None is known.
 
 **Test.** `test_sec7_…` in `tests/bugs/test_coordinator_memory.py`.
+
+**Second try,** by an independent test of the core. The fix held for 2,000 views in a transaction.

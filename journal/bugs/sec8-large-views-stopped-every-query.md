@@ -11,3 +11,5 @@ and `pg_get_viewdef` asks for one view. A repeatable transaction is sent the nam
 **Cost.** One round trip to the coordinator for each name that a sandbox has not seen since the views last changed.
 
 **Test.** `test_sec8_…` in `tests/bugs/test_coordinator_memory.py`.
+
+**Second try,** by an independent test of the core. The fix held for 18 views of 3.9 MB. The coordinator's peak was 804 MiB.

@@ -14,3 +14,5 @@ That attempt waits, and starts again. A recursion fails with 54000 once its quer
 **Cost.** A recursion on the workers can no longer have over 50,000 rounds, which took over five minutes.
 
 **Tests.** `test_sec9_…` in `tests/bugs/test_worker_room.py`, and `sec9_…` in the exchange, the worker and the planner.
+
+**Second try,** by an independent test of the core. 105 small joins answered beside an endless wide recursion of 70 s, which did not get as far as an eviction.
