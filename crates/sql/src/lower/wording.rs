@@ -54,7 +54,8 @@ pub(super) fn as_written(
         let written = name_column(&node).or_else(|| without_internals(&node));
         Ok(written.map_or(Transformed::no(node), Transformed::yes))
     });
-    let written = written.data()?;
+    // This comes second, since a cast is known by its constant.
+    let written = written.data()?.transform_up(as_digits).data()?;
     let Ok(mut sql) =
         Unparser::new(&CustomDialect::default()).with_pretty(true).expr_to_sql(&written)
     else {
@@ -86,10 +87,6 @@ fn without_internals(node: &Expr) -> Option<Expr> {
             [(_, then)] if is_error(then) => return Some(*then.clone()),
             _ => return None,
         },
-        Expr::Literal(ScalarValue::Struct(number), _) if is_plain_numeric(number.data_type()) => {
-            let digits = ScalarValue::try_from_array(&number.flatten().1[0], 0).ok()?;
-            return Some(Column::new_unqualified(digits.to_string()).into());
-        }
         Expr::ScalarFunction(call) => call,
         _ => return None,
     };
@@ -107,6 +104,16 @@ fn without_internals(node: &Expr) -> Option<Expr> {
             try_cast(value.clone(), like.data_type())
         }
         _ => return None,
+    })
+}
+
+fn as_digits(node: Expr) -> Result<Transformed<Expr>> {
+    Ok(match &node {
+        Expr::Literal(ScalarValue::Struct(number), _) if is_plain_numeric(number.data_type()) => {
+            let digits = ScalarValue::try_from_array(&number.flatten().1[0], 0)?;
+            Transformed::yes(Column::new_unqualified(digits.to_string()).into())
+        }
+        _ => Transformed::no(node),
     })
 }
 
