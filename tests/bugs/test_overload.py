@@ -11,10 +11,6 @@ from harness.cluster import Cluster
 from tests.bugs import known_issue
 
 
-@known_issue(
-    "each open query takes memory in the coordinator for every file of its tables",
-    fails_with="it grew with the files",
-)
 def test_n17_open_queries_share_the_list_of_their_files(tmp_path):
     lake = tmp_path / "lake"
     lake.mkdir()

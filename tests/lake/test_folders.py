@@ -1,5 +1,9 @@
 """Which files of a folder are a table's, on a disk and in a bucket alike."""
 
+import os
+
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from tests.lake.conftest import ONE_ROW, assert_fails, create
@@ -124,3 +128,16 @@ def test_lak14_somebody_elses_staging_folder_hides_no_part(client, name, folder,
         folder(path)
     client.execute(create(name, folder.location))
     assert client.run(f"SELECT count(*) FROM {name}").rows == [(2,)]
+
+
+def test_n17_row_groups_that_are_listed_in_runs_give_each_row_once(client, name, tmp_path):
+    """Each file has two whole runs and a part of a third. Only the last file's keys are negative."""
+    pq.write_table(pa.table({"n": range(450)}), tmp_path / "0.parquet", row_group_size=3)
+    pq.write_table(pa.table({"n": range(-450, 0)}), tmp_path / "z.parquet", row_group_size=3)
+    for number in range(1, 440):
+        os.link(tmp_path / "0.parquet", tmp_path / f"{number}.parquet")
+    client.execute(create(name, tmp_path))
+    for least, most in [(-450, 449), (-259, -258), (-1, -1), (-450, -450), (383, 384)]:
+        keys = [n for n in range(least, most + 1) for _ in range(1 if n < 0 else 440)]
+        sql = f"SELECT count(*), sum(n) FROM {name} WHERE n BETWEEN {least} AND {most}"
+        assert client.run(sql).rows == [(len(keys), sum(keys))]

@@ -40,9 +40,13 @@ impl Span {
 impl Zone {
     /// A zone that holds all of these.
     pub fn around(zones: &[Self]) -> Self {
-        let span_in = |zone: &Self, key| zone.0.iter().find(|it| it.0 == key).map(|it| it.1);
-        let spans = zones.iter().take(1).flat_map(|first| &first.0).filter_map(|&(key, first)| {
-            Some((key, zones.iter().try_fold(first, |all, it| Some(all.and(span_in(it, key)?)))?))
+        let spans = zones.iter().take(1).flat_map(|first| &first.0).enumerate();
+        let spans = spans.filter_map(|(at, &(key, first))| {
+            // It mostly has the same place in each.
+            let span_in = |zone: &Self| {
+                zone.0.get(at).into_iter().chain(&zone.0).find(|it| it.0 == key).map(|it| it.1)
+            };
+            Some((key, zones.iter().try_fold(first, |all, it| Some(all.and(span_in(it)?)))?))
         });
         Self(spans.collect())
     }

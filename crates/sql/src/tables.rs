@@ -21,6 +21,7 @@ mod iceberg;
 mod insertion;
 mod keys;
 mod listing;
+mod listing_room;
 mod load;
 mod managed;
 mod namespace;
@@ -28,6 +29,7 @@ mod options;
 mod pinned;
 mod refusals;
 pub mod remote;
+pub mod runs;
 mod schema;
 mod search;
 mod stored;
@@ -261,7 +263,8 @@ impl Tables {
     }
 
     fn lister_with(&self, remembered: Arc<Remembered>) -> Lister {
-        Lister { places: self.0.places.clone(), growth: self.0.growth.clone(), remembered }
+        let (places, growth) = (self.0.places.clone(), self.0.growth.clone());
+        Lister { places, growth, remembered, tallies: Arc::default() }
     }
 
     pub(crate) fn downgrade(&self) -> WeakTables {

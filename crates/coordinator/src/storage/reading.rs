@@ -14,7 +14,7 @@ use pivotwell_planner::query::ListedFile;
 use pivotwell_protocol::{
     DiskId, Error, File, Holder, Result, SqlState, Stored, WriteId, count_zones,
 };
-use pivotwell_sql::tables::{FileCounts, StoredFiles};
+use pivotwell_sql::tables::{FileCounts, StoredFiles, runs};
 
 use super::Storage;
 use super::disk_registry::{DiskRegistry, Member};
@@ -38,7 +38,7 @@ struct Pin {
 }
 
 impl StoredFiles for Storage {
-    fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<Vec<ListedFile>>>> {
+    fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<Arc<Vec<ListedFile>>>>> {
         async move {
             self.await_disks().await?;
             self.blocking(move |storage| storage.list(&tables)).await
@@ -131,7 +131,7 @@ impl Storage {
         self.await_catalog().await
     }
 
-    fn list(&self, tables: &[Arc<Table>]) -> Result<Vec<Vec<ListedFile>>> {
+    fn list(&self, tables: &[Arc<Table>]) -> Result<Vec<Arc<Vec<ListedFile>>>> {
         let mut listings = self.0.listings.lock();
         let manifests = self.0.catalog.manifests()?;
         let listed = tables.iter().map(|table| {
@@ -148,9 +148,7 @@ impl Storage {
             listings.latest.insert(table.id, (version, files.clone()));
             Ok(files)
         });
-        let listed: Vec<_> = listed.collect::<Result<_>>()?;
-        drop(listings);
-        Ok(listed.iter().map(|files| files.to_vec()).collect())
+        listed.collect()
     }
 
     /// The revision before which nothing will be listed, and the tables that are read as of an
@@ -220,6 +218,8 @@ fn list(
     disk_registry: &DiskRegistry,
 ) -> Vec<ListedFile> {
     let mut given = HashMap::<DiskId, u64>::new();
+    let row_groups: usize = manifest.files().map(|it| it.description.row_groups.len()).sum();
+    let in_runs = row_groups > runs::MOST_SINGLE_ROW_GROUPS;
     let listed = manifest.numbered_files().map(|(entry, numbers)| {
         let mut file = file_of(table, entry, all, disk_registry);
         if let Some(Stored { holders, row_numbers, .. }) = &mut file.stored {
@@ -230,11 +230,11 @@ fn list(
                 *given.entry(first.disk).or_default() += file.size.0;
             }
         }
-        ListedFile {
-            file: Arc::new(file),
-            row_groups: entry.description.row_groups.clone(),
-            zones: entry.description.zones.clone(),
-        }
+        let (row_groups, zones) = match &entry.description {
+            it if in_runs => (runs::sizes(&it.row_groups), runs::zones(&it.zones)),
+            it => (it.row_groups.clone(), it.zones.clone()),
+        };
+        ListedFile { file: Arc::new(file), row_groups, zones }
     });
     listed.collect()
 }

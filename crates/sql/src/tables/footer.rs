@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::task::Poll;
 
 use arrow::datatypes::{FieldRef, SchemaRef};
@@ -32,7 +32,7 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use super::access::Places;
-use super::hive;
+use super::{hive, runs};
 
 /// How many footers a query waits for, of local files and of far ones.
 const MOST_NEAR: usize = 4096;
@@ -55,6 +55,7 @@ pub struct Footer {
     pub file: Arc<File>,
     pub row_groups: Vec<(Rows, Bytes)>,
     zones: KeptZones,
+    zones_of_runs: OnceLock<Arc<[Zone]>>,
     /// In the file's own types.
     pub schema: SchemaRef,
     /// See [`footer::meant_as_clocks`].
@@ -93,8 +94,9 @@ impl Footers {
         let footers: Vec<_> = files.iter().map(|file| of(&known, file).cloned()).collect();
         drop(known);
         let density = Density::of(footers.iter().flatten());
+        let row_groups: usize = footers.iter().flatten().map(|it| it.row_groups.len()).sum();
         let listed = files.into_iter().zip(footers).map(|(file, footer)| match footer {
-            Some(footer) => footer.list(file),
+            Some(footer) => footer.list(file, row_groups > runs::MOST_SINGLE_ROW_GROUPS),
             None => density.list(file),
         });
         listed.collect()
@@ -318,6 +320,7 @@ impl Footer {
                 loaded.metadata(),
                 loaded.schema(),
             )),
+            zones_of_runs: OnceLock::new(),
             schema: footer::meant(&loaded),
             schema_of_clocks: footer::meant_as_clocks(&loaded),
             partitions: partitions(&file, &loaded),
@@ -335,9 +338,13 @@ impl Footer {
         self.row_groups.iter().map(|(rows, _)| *rows).sum()
     }
 
-    fn list(&self, file: File) -> ListedFile {
+    fn list(&self, file: File, in_runs: bool) -> ListedFile {
         let file = File { nominal_rows: None, ..file };
         let file = if file == *self.file { self.file.clone() } else { Arc::new(file) };
+        if in_runs {
+            let zones = self.zones_of_runs.get_or_init(|| runs::zones(&self.zones.0)).clone();
+            return ListedFile { file, row_groups: runs::sizes(&self.row_groups), zones };
+        }
         ListedFile { file, row_groups: self.row_groups.clone(), zones: self.zones.0.clone() }
     }
 }

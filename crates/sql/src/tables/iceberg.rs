@@ -42,6 +42,7 @@ use self::memory::Reserve;
 use self::normal_form::NormalForm;
 use super::access::{Place, Places};
 use super::listing::{Lister, Pruned, Selection};
+use super::listing_room::FileTally;
 use crate::statistics;
 
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(20);
@@ -118,7 +119,8 @@ pub async fn define(table: &mut TableDefinition, lister: &Lister) -> Result<Stat
     }
     let snapshot = Snapshot::load(table, lister).await?;
     table.schema = snapshot.columns();
-    let rows = snapshot.tasks(None).await?.iter().filter_map(FileScanTask::record_count).sum();
+    let tasks = lister.in_room(|tally| snapshot.tasks(None, tally)).await?;
+    let rows = tasks.iter().filter_map(FileScanTask::record_count).sum();
     let value_bytes = table.schema.fields().iter().map(|_| Bytes(0));
     Ok(statistics::from_footers(&table.schema, Rows(rows), value_bytes))
 }
@@ -168,7 +170,7 @@ impl Snapshot {
         }
         let predicate = predicate::of(filters, &self.0.schema, &self.0.form, &self.0.metadata);
         let narrowed = predicate.is_some();
-        let tasks = self.tasks(predicate).await?;
+        let tasks = lister.in_room(|tally| self.tasks(predicate.clone(), tally)).await?;
         let deleted = self.0.deletes.of(&tasks, &lister.places).await?;
         let files = tasks.iter().zip(deleted).map(|(task, deleted)| {
             let location = match lister.places.locate(task.data_file_path())? {
@@ -202,7 +204,11 @@ impl Snapshot {
     }
 
     /// The files that may have rows for which `predicate` holds, in the order of their names.
-    async fn tasks(&self, predicate: Option<Predicate>) -> Result<Vec<FileScanTask>> {
+    async fn tasks(
+        &self,
+        predicate: Option<Predicate>,
+        tally: Arc<FileTally>,
+    ) -> Result<Vec<FileScanTask>> {
         let Some((snapshot, table)) = &self.0.snapshot else { return Ok(Vec::new()) };
         let check = || async {
             let list = table.manifest_list_reader(snapshot).load().await.map_err(unreadable)?;
@@ -217,7 +223,8 @@ impl Snapshot {
         let scan = predicate.into_iter().fold(scan, |scan, predicate| scan.with_filter(predicate));
         let scan = scan.with_concurrency_limit(MANIFESTS_AT_ONCE).build().map_err(unreadable)?;
         let planned = scan.plan_files().await.map_err(unreadable)?;
-        let mut tasks: Vec<_> = planned.try_collect().await.map_err(unreadable)?;
+        let counted = |task| std::future::ready(tally.add(1).map(|()| task));
+        let mut tasks: Vec<_> = planned.map_err(unreadable).and_then(counted).try_collect().await?;
         tasks.sort_unstable_by(|a, b| a.data_file_path().cmp(b.data_file_path()));
         for task in &tasks {
             let what = match task.data_file_format() {

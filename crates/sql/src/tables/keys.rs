@@ -21,6 +21,7 @@ use super::access::Places;
 use super::databricks;
 use super::export::{Role, is_unfinished};
 use super::hive::{self, Constants};
+use super::listing_room::FileTally;
 use super::managed;
 use super::search::Search;
 
@@ -32,7 +33,12 @@ const PLACES_TO_CUT: usize = 2;
 /// A store refuses the requests of a node whose clock is further off than this.
 const CLOCK_SKEW: TimeDelta = TimeDelta::minutes(15);
 
-pub async fn find_files(place: &Object, search: &Search, places: &Places) -> Result<Vec<File>> {
+pub async fn find_files(
+    place: &Object,
+    search: &Search,
+    places: &Places,
+    tally: &FileTally,
+) -> Result<Vec<File>> {
     let may_be_a_file = !place.is_folder && !place.key.is_root();
     let looks_like_a_file = may_be_a_file && search.has_extension(place.key.as_ref());
     let named = if looks_like_a_file { single(place).await? } else { None };
@@ -40,8 +46,13 @@ pub async fn find_files(place: &Object, search: &Search, places: &Places) -> Res
     if named.as_ref().is_some_and(|file| file.size.0 > 0) {
         return Ok(Vec::from_iter(named));
     }
-    let lister =
-        Lister { place, search, pages: Semaphore::new(PAGES_AT_ONCE), seams: Mutex::default() };
+    let lister = Lister {
+        place,
+        search,
+        tally,
+        pages: Semaphore::new(PAGES_AT_ONCE),
+        seams: Mutex::default(),
+    };
     let listing = lister.files_under(place.prefix(), Constants::default());
     let (files, above) =
         futures::join!(listing, managed::check_above_in_bucket(place, search, places));
@@ -73,6 +84,7 @@ pub async fn single(place: &Object) -> Result<Option<File>> {
 struct Lister<'a> {
     place: &'a Object,
     search: &'a Search,
+    tally: &'a FileTally,
     pages: Semaphore,
     /// The keys at which one page ended, or another began.
     seams: Mutex<Vec<String>>,
@@ -166,6 +178,7 @@ impl Lister<'_> {
         let _turn = self.pages.acquire().await;
         self.seams.lock().extend(from.offset.clone());
         let page = self.place.page(prefix, from).await?;
+        self.tally.add(page.result.objects.len() + page.result.common_prefixes.len())?;
         if page.page_token.is_some() {
             // In no order, the folder of any key may go on in the next page.
             let objects = &page.result.objects;

@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use super::access::{Place, Places};
 use super::footer::{self, Footers};
 use super::growth::Growth;
+use super::listing_room::{FileTally, LISTING_ROOM};
 use super::search::{self, Search};
 use super::{csv, databricks, iceberg, keys, walk};
 
@@ -70,6 +71,8 @@ pub struct Lister {
     pub places: Arc<Places>,
     pub growth: Arc<Growth>,
     pub remembered: Arc<Remembered>,
+    /// Of the listings that it has made.
+    pub tallies: Arc<Mutex<Vec<Arc<FileTally>>>>,
 }
 
 impl Lister {
@@ -147,16 +150,27 @@ impl Lister {
 
     /// With Databricks' marks, and in any order.
     async fn list(&self, location: &str, search: &Arc<Search>) -> Result<Vec<File>> {
-        Ok(match self.places.locate(location)? {
-            Place::Bucket(prefix) => keys::find_files(&prefix, search, &self.places).await?,
+        self.in_room(async |tally| match self.places.locate(location)? {
+            Place::Bucket(prefix) => keys::find_files(&prefix, search, &self.places, &tally).await,
             Place::Local(path) => {
                 let (places, search) = (self.places.clone(), search.clone());
                 let unwanted = CancellationToken::new();
                 let _wanted = unwanted.clone().drop_guard();
-                let walking = move || walk::find_files(&path, &places.allowed, &search, &unwanted);
-                tokio::task::spawn_blocking(walking).await.map_err(Error::internal)??
+                let walking =
+                    move || walk::find_files(&path, &places.allowed, &search, &unwanted, &tally);
+                tokio::task::spawn_blocking(walking).await.map_err(Error::internal)?
             }
         })
+        .await
+    }
+
+    pub async fn in_room<T, Listing: Future<Output = Result<T>>>(
+        &self,
+        list: impl Fn(Arc<FileTally>) -> Listing,
+    ) -> Result<T> {
+        let (listed, tally) = LISTING_ROOM.run(list).await?;
+        self.tallies.lock().push(tally);
+        Ok(listed)
     }
 
     async fn search(&self, location: &str, search: &Arc<Search>) -> Result<Vec<File>> {

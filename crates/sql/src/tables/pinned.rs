@@ -51,8 +51,8 @@ enum Files {
 }
 
 impl PinnedTable {
-    pub fn new(table: Arc<Table>, files: Vec<ListedFile>) -> Self {
-        let files = Files::Known(Selection { files: Arc::new(files), ..Selection::default() });
+    pub fn new(table: Arc<Table>, files: impl Into<Arc<Vec<ListedFile>>>) -> Self {
+        let files = Files::Known(Selection { files: files.into(), ..Selection::default() });
         Self::of(table, files)
     }
 

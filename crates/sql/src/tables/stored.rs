@@ -19,7 +19,7 @@ use crate::statistics;
 /// What knows the files of stored tables, and who holds them.
 pub trait StoredFiles: Send + Sync {
     /// The files of each table, all as of one moment. None is deleted while any is held.
-    fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<Vec<ListedFile>>>>;
+    fn pin(&self, tables: Vec<Arc<Table>>) -> BoxFuture<'_, Result<Vec<Arc<Vec<ListedFile>>>>>;
 
     /// Fails if stored tables must not be touched.
     fn check(&self) -> BoxFuture<'_, Result<()>>;
@@ -77,13 +77,13 @@ impl Tables {
             let is_read = |it: &ListedFile| {
                 it.file.stored.as_ref().is_none_or(|it| !left_out.contains(&it.id))
             };
-            files.iter_mut().for_each(|files| files.retain(is_read));
+            files.iter_mut().for_each(|files| Arc::make_mut(files).retain(is_read));
         }
         Ok(tables.into_iter().zip(files).map(|(it, files)| PinnedTable::new(it, files)).collect())
     }
 
     /// Of each table, the committed files and then the transaction's own.
-    async fn files_of(&self, tables: &[Arc<Table>]) -> Result<Vec<Vec<ListedFile>>> {
+    async fn files_of(&self, tables: &[Arc<Table>]) -> Result<Vec<Arc<Vec<ListedFile>>>> {
         if tables.is_empty() {
             return Ok(Vec::new());
         }
@@ -95,8 +95,10 @@ impl Tables {
         let files = own.iter().map(|own| {
             let committed = own.layout.is_none().then(|| committed.next()).flatten();
             let mut files = committed.unwrap_or_default();
-            let mut next = files.iter().flat_map(|it| &it.row_groups).map(|it| it.0.0).sum();
-            files.extend(own.files.iter().map(|written| listed(written, &mut next)));
+            if !own.files.is_empty() {
+                let mut next = files.iter().flat_map(|it| &it.row_groups).map(|it| it.0.0).sum();
+                Arc::make_mut(&mut files).extend(own.files.iter().map(|it| listed(it, &mut next)));
+            }
             files
         });
         Ok(files.collect())
@@ -116,8 +118,10 @@ impl Tables {
 
     /// A query for all rows of these files of a stored table. It fails if the table lacks one.
     pub async fn rows_of(&self, table: Arc<Table>, wanted: &[FileId]) -> Result<Lowered> {
-        let mut files = self.files_of(std::slice::from_ref(&table)).await?.concat();
-        files.retain(|it| it.file.stored.as_ref().is_some_and(|it| wanted.contains(&it.id)));
+        let all = self.files_of(std::slice::from_ref(&table)).await?.pop().unwrap_or_default();
+        let is_wanted =
+            |it: &&ListedFile| it.file.stored.as_ref().is_some_and(|it| wanted.contains(&it.id));
+        let files: Vec<_> = all.iter().filter(is_wanted).cloned().collect();
         if files.len() != wanted.len() {
             return Err(Error::new(
                 SqlState::SERIALIZATION_FAILURE,

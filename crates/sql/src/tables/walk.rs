@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use super::access::{AllowList, unreadable};
 use super::export::{Role, is_unfinished};
 use super::hive::Constants;
+use super::listing_room::FileTally;
 use super::managed;
 use super::search::Search;
 
@@ -32,6 +33,7 @@ pub fn find_files(
     allowed: &AllowList,
     search: &Search,
     unwanted: &CancellationToken,
+    tally: &FileTally,
 ) -> Result<Vec<File>> {
     let real = allowed.resolve(location)?;
     let metadata = real.metadata().map_err(|error| unreadable(location, &error))?;
@@ -39,7 +41,7 @@ pub fn find_files(
         true => {
             managed::check_above(&real, search)?;
             let (ways_to, has_links) = Default::default();
-            let walk = Walk { allowed, search, unwanted, ways_to, has_links };
+            let walk = Walk { allowed, search, unwanted, tally, ways_to, has_links };
             let files = walk.files_in(&[real], &Constants::default())?;
             let mut repeated = files.iter().map(|file| &file.location).duplicates();
             match walk.has_links.into_inner().then(|| repeated.next()).flatten() {
@@ -58,6 +60,7 @@ struct Walk<'a> {
     allowed: &'a AllowList,
     search: &'a Search,
     unwanted: &'a CancellationToken,
+    tally: &'a FileTally,
     /// How often links have led to each folder.
     ways_to: Mutex<HashMap<PathBuf, usize>>,
     has_links: AtomicBool,
@@ -67,7 +70,7 @@ impl Walk<'_> {
     /// The files under the last of `trail`, the real folders that were entered to get here.
     fn files_in(&self, trail: &[PathBuf], known: &Constants) -> Result<Vec<File>> {
         let Some(folder) = trail.last() else { return Ok(Vec::new()) };
-        let entries = entries_of(folder).map_err(|error| unreadable(folder, &error))?;
+        let entries = entries_of(folder, self.tally)?;
         let folders = entries.iter().filter(|it| it.file_type().is_ok_and(|kind| kind.is_dir()));
         let visit = |entry| self.visit(entry, trail, known);
         let found: Result<Vec<_>> = match entries.len() < FILES_FOR_MANY_THREADS
@@ -177,11 +180,16 @@ fn read_twice(message: String) -> Error {
 ///
 /// A folder is not read in one step, so an export may end meanwhile. The parts count only as they
 /// are found by a reading that began after `_SUCCESS` was seen, or after none of an export's marks was.
-fn entries_of(folder: &Path) -> std::io::Result<Vec<DirEntry>> {
+fn entries_of(folder: &Path, tally: &FileTally) -> Result<Vec<DirEntry>> {
     let role = |entry: &DirEntry| Role::of(entry.file_name().to_str()?);
     let mut had_succeeded = None;
     loop {
-        let mut entries = folder.read_dir()?.collect::<std::io::Result<Vec<_>>>()?;
+        let failed = |error| unreadable(folder, &error);
+        let entries = folder.read_dir().map_err(failed)?.map(|entry| {
+            tally.add(had_succeeded.is_none().into())?;
+            entry.map_err(failed)
+        });
+        let mut entries = entries.collect::<Result<Vec<_>>>()?;
         let roles: Vec<_> = entries.iter().filter_map(role).collect();
         let has_succeeded = roles.contains(&Role::Success);
         if is_unfinished(&roles) {
