@@ -1,18 +1,21 @@
 """What the documents of object stores and of Iceberg allow, and the usual servers never do."""
 
 import json
+import re
 import time
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
+from botocore.auth import S3SigV4Auth
+from botocore.awsrequest import AWSRequest
+from botocore.credentials import Credentials
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.transforms import TruncateTransform
 
-from harness import iceberg, s3
+from harness import iceberg, parquet, s3
 from harness.cluster import Cluster, wait_until
 from harness.folder_store import FolderStore
-from tests.bugs import known_issue
 from tests.bugs.test_gaps import SMALL
 from tests.bugs.test_storage import error_of, run
 
@@ -81,28 +84,54 @@ def test_n24_a_bucket_that_lists_in_no_order_is_read_whole(tmp_path):
         assert run(cluster, "SELECT sum(n) FROM t") == [(250,)]
 
 
-@pytest.fixture
-def beside_two_slashes(tmp_path):
-    class Doubling(FolderStore):
+def is_signed_rightly(request: str, url: str) -> bool:
+    first, *lines = request.strip().split("\r\n")
+    method, target, _ = first.split(" ")
+    headers = dict(line.split(": ", 1) for line in lines)
+    pattern = r"([\w-]+)/s3/aws4_request, SignedHeaders=(.*), Signature=(.*)"
+    region, names, signature = re.search(pattern, headers["authorization"]).groups()
+    signed = AWSRequest(method, url + target, {it: headers[it] for it in names.split(";")})
+    signed.context["timestamp"] = headers["x-amz-date"]
+    signer = S3SigV4Auth(Credentials("", s3.CREDENTIALS["AWS_SECRET_ACCESS_KEY"]), "s3", region)
+    text = signer.string_to_sign(signed, signer.canonical_request(signed))
+    return signer.signature(text, signed) == signature
+
+
+def test_n24_a_key_with_two_slashes_is_read(tmp_path):
+    """Past one page, keys are listed in ranges, and with a filter folder by folder."""
+
+    class Checking(FolderStore):
+        def _answer(self, peer, request: str) -> None:
+            if is_signed_rightly(request, self.url):
+                return super()._answer(peer, request)
+            peer.sendall(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n")
+
+    keys = [f"t/day=1/00{number:03}.parquet" for number in range(1000)]
+    keys += [f"t/day=1/0{it}.parquet" for it in ["1//a", "1/b", "1///c", "2//d", "2/e"]]
+    keys += ["t//day=2/a.parquet", "t/day=2//b.parquet", "t/day=2/c.parquet"]
+    content = parquet.written(pa.table({"n": [1]}))
+    for key in keys:
+        (tmp_path / "lake" / key).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / "lake" / key).write_bytes(content)
+    store = Checking(tmp_path / "lake", processes=1)
+    store._sizes, store._keys = dict.fromkeys(keys, len(content)), sorted(keys)
+    with store, reading(store, tmp_path) as cluster:
+        run(cluster, IN_THE_BUCKET.replace("CSV", "PARQUET"))
+        assert run(cluster, "SELECT sum(n) FROM t") == [(1008,)]
+        assert run(cluster, "SELECT sum(n) FROM t WHERE day = 2") == [(3,)]
+
+
+def test_n24_a_key_with_a_dot_for_a_folder_is_refused_by_name(tmp_path):
+    class Dotted(FolderStore):
         def _page(self, query: dict[str, str]) -> str:
-            return super()._page(query).replace("t/part-00001", "t//part-00001")
+            return super()._page(query).replace("t/part-00001", "t/./part-00001")
 
     with (
-        Doubling(with_files(tmp_path / "lake", 2), processes=1) as store,
+        Dotted(with_files(tmp_path / "lake", 2), processes=1) as store,
         reading(store, tmp_path) as cluster,
     ):
-        yield cluster
-
-
-def test_n24_a_key_with_two_slashes_is_refused_by_name(beside_two_slashes):
-    error = error_of(beside_two_slashes, IN_THE_BUCKET)
-    assert error.sqlstate == "0A000" and "t//part-00001" in error.diag.message_detail
-
-
-@known_issue("a key with two slashes is refused", fails_with="0A000")
-def test_n24_a_key_with_two_slashes_is_read(beside_two_slashes):
-    run(beside_two_slashes, IN_THE_BUCKET)
-    assert run(beside_two_slashes, "SELECT sum(n) FROM t") == [(2,)]
+        error = error_of(cluster, IN_THE_BUCKET)
+    assert error.sqlstate == "0A000" and "t/./part-00001" in error.diag.message_detail
 
 
 @pytest.fixture

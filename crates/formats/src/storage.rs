@@ -8,6 +8,7 @@ mod bucket;
 mod credentials;
 pub mod dated;
 mod drafts;
+mod empty_parts;
 mod export;
 mod folders;
 mod footer;
@@ -24,6 +25,7 @@ use pivotwell_protocol::{Error, Failure, File, SqlState};
 
 pub use self::bucket::{Buckets, Object, is_in_bucket};
 pub use self::drafts::{LocalDraft, Upload, outcome_unknown};
+pub use self::empty_parts::stored_key;
 pub use self::export::Export;
 pub use self::folders::{Folders, local_version};
 pub use self::footer::{FooterError, read_footer};

@@ -9,10 +9,12 @@
 //! A listing ends only where the store says that it does, or at a page with nothing on it.
 
 use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use object_store::ClientOptions;
+use object_store::aws::AwsCredentialProvider;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
@@ -20,6 +22,8 @@ use object_store::client::{
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use quick_xml::escape::escape;
 use serde::Deserialize;
+
+use super::empty_parts;
 
 /// Begins the token that is given to a page which does not say whether it is the last. The rest is
 /// a key, encoded as in a URL. No store ever sees it.
@@ -32,21 +36,26 @@ pub fn key_in(token: &str) -> Option<String> {
     Some(percent_decode_str(token.strip_prefix(OWN_TOKEN)?).decode_utf8().ok()?.into_owned())
 }
 
-#[derive(Debug)]
-pub struct CheckingConnector;
+/// It is given the client's credentials once that is built.
+#[derive(Clone, Debug, Default)]
+pub struct CheckingConnector(pub Arc<OnceLock<AwsCredentialProvider>>);
 
 impl HttpConnector for CheckingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Checking(ReqwestConnector::default().connect(options)?)))
+        Ok(HttpClient::new(Checking(ReqwestConnector::default().connect(options)?, self.clone())))
     }
 }
 
 #[derive(Debug)]
-struct Checking(HttpClient);
+struct Checking(HttpClient, CheckingConnector);
 
 #[async_trait]
 impl HttpService for Checking {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if let Some(credentials) = self.1.0.get() {
+            let unfilled = empty_parts::unfill(&mut request, credentials).await;
+            unfilled.map_err(|cause| HttpError::new(HttpErrorKind::Request, cause))?;
+        }
         let Some(asked) = Asked::by(&request) else { return self.0.execute(request).await };
         let again = |cause| HttpError::new(HttpErrorKind::Request, cause);
         let answer = self.0.execute(request).await.map_err(again)?;
@@ -175,7 +184,7 @@ impl Asked {
                 } else if !page.answers(prefix, after, token) {
                     "with other keys than were asked for".to_owned()
                 } else {
-                    return Ok(page.continued(body));
+                    return Ok(empty_parts::fill(page.continued(body)));
                 }
             }
             (Self::Copy, Ok(CopyObjectResult {}))

@@ -158,9 +158,7 @@ impl Object {
         if let object_store::Error::InvalidPath { source } = cause {
             return Error::unsupported(format!("a key under {location}"))
                 .with_detail(format!("{source}."))
-                .with_hint(
-                    "Rename it, so that no part between slashes is empty, a dot or unprintable.",
-                );
+                .with_hint("Rename it, so that no part between slashes is a dot or unprintable.");
         }
         let answer = text.split_once("status code: ").map(|(_, answer)| answer);
         let status = answer.and_then(|answer| answer.split(':').next());
@@ -253,16 +251,19 @@ fn parse(location: &str) -> Result<(String, Path), Error> {
 
 fn connect(bucket: &str) -> Result<AmazonS3, Error> {
     let mut builder = credentials::standard().with_bucket_name(bucket).with_retry(RETRIES);
-    builder = builder.with_http_connector(CheckingConnector);
+    let connector = CheckingConnector::default();
+    builder = builder.with_http_connector(connector.clone());
     let mut endpoints = [Key::Endpoint, Key::S3Endpoint].into_iter();
     if endpoints.any(|key| builder.get_config_value(&key).is_some_and(|it| it.starts_with("http:")))
     {
         builder = builder.with_config(Key::Client(ClientConfigKey::AllowHttp), "true");
     }
-    builder.build().map_err(|cause| {
+    let client = builder.build().map_err(|cause| {
         let message = format!("the settings for the bucket {bucket} are not usable");
         Error::new(SqlState::INVALID_PARAMETER_VALUE, message).with_detail(cause.to_string())
-    })
+    })?;
+    connector.0.get_or_init(|| client.credentials().clone());
+    Ok(client)
 }
 
 fn outside(location: &str) -> Error {

@@ -4,6 +4,7 @@
 //! when a page is full, the keys after it are cut into ranges at guessed points, and the ranges are
 //! listed together. A bad guess costs a request, and never a key.
 
+use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 
 use chrono::{TimeDelta, Utc};
@@ -13,7 +14,7 @@ use object_store::list::{PaginatedListOptions, PaginatedListResult};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt};
 use parking_lot::Mutex;
-use pivotwell_formats::storage::Object;
+use pivotwell_formats::storage::{Object, stored_key};
 use pivotwell_protocol::{Bytes, File, Result, SqlState};
 use tokio::sync::Semaphore;
 
@@ -150,12 +151,12 @@ impl Lister<'_> {
         async move {
             let PaginatedListResult { result, page_token } = page;
             let (mut objects, seen) = (result.objects.clone(), result.objects.len());
-            objects.retain(|object| end.is_none_or(|end| object.location.as_ref() <= end));
+            objects.retain(|object| end.is_none_or(|end| *key_of(object) <= *end));
             if page_token.is_none() || objects.len() < seen {
                 return Ok(objects);
             }
             let ends = objects.first().zip(objects.last()).filter(|_| are_in_order(&objects));
-            let cuts = ends.map(|(a, z)| cuts(a.location.as_ref(), z.location.as_ref(), prefix));
+            let cuts = ends.map(|(a, z)| cuts(&key_of(a), &key_of(z), &stored_key(prefix)));
             let mut cuts = cuts.unwrap_or_default();
             cuts.retain(|cut| end.is_none_or(|end| cut.as_str() < end));
             let next = PaginatedListOptions { page_token, ..Default::default() };
@@ -184,7 +185,7 @@ impl Lister<'_> {
             let objects = &page.result.objects;
             let ends =
                 objects.iter().rev().take(if are_in_order(objects) { 1 } else { usize::MAX });
-            self.seams.lock().extend(ends.map(|it| it.location.to_string()));
+            self.seams.lock().extend(ends.map(|it| key_of(it).into_owned()));
         }
         Ok(page)
     }
@@ -215,7 +216,8 @@ impl Lister<'_> {
         }
         let mut checks = Vec::new();
         for (&folder, roles) in roles.iter().filter(|it| it.1.contains(&Role::Part)) {
-            let is_torn = || self.seams.lock().iter().any(|seam| seam.starts_with(folder));
+            let is_torn =
+                || self.seams.lock().iter().any(|seam| seam.starts_with(&*stored_key(folder)));
             let is_unfinished = is_unfinished(roles);
             if is_unfinished || (new.contains(folder) && is_torn()) {
                 checks.push(self.parts_of(folder.to_owned(), is_unfinished));
@@ -301,7 +303,11 @@ impl Lister<'_> {
 /// A directory bucket lists in no order, and cannot start after a key. Empty objects are left out,
 /// since the key of a folder's mark has lost its slash.
 fn are_in_order(objects: &[ObjectMeta]) -> bool {
-    objects.iter().filter(|it| it.size > 0).is_sorted_by_key(|it| &it.location)
+    objects.iter().filter(|it| it.size > 0).is_sorted_by_key(key_of)
+}
+
+fn key_of(object: &ObjectMeta) -> Cow<'_, str> {
+    stored_key(object.location.as_ref())
 }
 
 /// The keys of the empty objects that have others beneath them.
