@@ -131,7 +131,7 @@ def test_lak14_somebody_elses_staging_folder_hides_no_part(client, name, folder,
 
 
 def test_n17_row_groups_that_are_listed_in_runs_give_each_row_once(client, name, tmp_path):
-    """Each file has two whole runs and a part of a third. Only the last file's keys are negative."""
+    """Each file has two whole runs and a part of a third. Only the last has negative keys."""
     pq.write_table(pa.table({"n": range(450)}), tmp_path / "0.parquet", row_group_size=3)
     pq.write_table(pa.table({"n": range(-450, 0)}), tmp_path / "z.parquet", row_group_size=3)
     for number in range(1, 440):
