@@ -14,3 +14,5 @@ table's type instead would have changed its views unasked.
 until its columns are declared.
 
 **Test.** `test_lak1_…` in `tests/lake/test_writers.py`.
+
+**On the real writer, after the fix.** A file of Spark 4.0.1 gave noon in Berlin.

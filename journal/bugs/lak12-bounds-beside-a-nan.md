@@ -12,3 +12,5 @@ Arrow2, from which its writer came, have no bounds. Nor has any chunk or index o
 **Cost.** Filters on floats skip nothing in those files.
 
 **Test.** `test_lak12_…` in `tests/lake/test_writers.py`.
+
+**On the real writer, after the fix.** A file of Polars 1.31 counted 99.

@@ -11,3 +11,5 @@
 **Cost.** That folder is always listed. The text `NULL` that such a DuckDB wrote is NULL too, as it is to that DuckDB.
 
 **Test.** `test_lak13_…` in `tests/lake/test_writers.py`.
+
+**On the real writer, after the fix.** A folder of DuckDB 1.3.2 gave its NULL.

@@ -11,3 +11,5 @@
 **Cost.** Queries of such a table open files that its manifests would have ruled out.
 
 **Test.** `test_lak6_…` in `tests/lake/test_iceberg.py`.
+
+**On the real writer, after the fix.** A file of fastparquet with a false bound, added by pyiceberg, gave its row.

@@ -10,6 +10,18 @@ Empty replicas share a snapshot, and only one is made at a time. A replica still
 
 **Cost.** A replica may wait for one snapshot to end before its own begins.
 
-**Open.** The stall, the list for each query, and the size of one snapshot. They need [one versioned table](../versioned-tables.md), which was not built. Nothing was measured again at a million files.
+**The remainder.** A list was admitted only once it was whole, so statements that were still listing had no bound. Now each file is counted as it is found (`listing_room.rs`).
+Past about a million in all, a long listing drops what it has and starts again in its turn. It cannot wait where it is, since a walk runs on threads that the others need.
+A stored table's list is no longer copied before its query is planned. In a table of over 65,536 row groups, up to 64 neighbours are listed as one (`runs.rs`).
 
-**Tests.** `n17_…` in the coordinator. `test_n17_…` in `tests/bugs/test_overload.py` is expected to fail.
+Twelve lookups at once among a million local files took the coordinator to 11.0 GiB before, and to 2.0 GiB after. One alone takes 1.2 GiB.
+Each is one run, the first of a release build and the second of a quick one.
+
+**Its cost.** Long listings take turns, and may be made twice. In such a table the planner rules out whole runs, and workers the single row groups,
+and a slice may end inside a row group. Neither was timed.
+
+**Open.** Another user's small query waited up to 0.9 s beside one such lookup, and 4.7 s beside twelve, on a busy machine and before these changes, which do not aim at it.
+Each query still has an entry for each file, within the bound, and a snapshot grows with the catalog. All that needs [one versioned table](../versioned-tables.md), which was not built.
+A million stored files were not measured again. The stall has no test, since only a clock shows it.
+
+**Tests.** `n17_…` in the coordinator and in `listing_room.rs`, and `test_n17_…` in `tests/bugs/test_overload.py` and `tests/lake/test_folders.py`.

@@ -12,6 +12,10 @@
 
 **Cost.** The parts of one file of hundreds of GiB are up to twice as large as before.
 
-**Left.** A key with `//` is now refused by name, with 0A000: `object_store` has no path for it. One file of over 24 GiB still fails on a store that wants equal parts.
+**Two slashes.** `object_store` has no path for such a key, so it was at first refused by name. Now listings show the library a filler between the slashes,
+which is taken out of each read before that is signed again (`empty_parts.rs`). The filler sorts elsewhere than a slash, so ranges of a listing compare the stored keys.
+
+**Left.** One file of over 24 GiB still fails on a store that wants equal parts. An upload has at most 10,000 parts and its size is not known when it begins, so any equal size
+sets a limit, and takes twice itself of memory. A location that is typed with `//`, or that Iceberg's metadata gives so, is still 22023.
 
 **Tests.** `test_n24_…` in `tests/bugs/test_other_stores.py`. The sizes of parts have no test.
