@@ -8,7 +8,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from harness.cluster import Cluster
-from tests.bugs import known_issue
 
 
 def test_n17_open_queries_share_the_list_of_their_files(tmp_path):
