@@ -15,3 +15,5 @@
 - A `Describe` or a `Close` of an unknown kind was taken for a portal's. It is now 08P01.
 
 **Tests.** `test_cli1_…` in `tests/bugs/test_outcomes.py`. **Cost.** None.
+
+**Second try.** It held in an independent test: 100 cases with pgx 5.14, and others with lib/pq and pg-copy-streams.

@@ -13,3 +13,5 @@
 **Tests.** `test_cli13_…` in `tests/bugs/test_outcomes.py`.
 
 **Cost.** Such a connection cannot write even if its program wanted autocommit, since the two look alike. Format: a pass may have one more field.
+
+**Second try.** An independent test found [cli31](cli31-a-healthy-driver-was-refused-writes.md).

@@ -8,6 +8,8 @@
 
 **Fix.** The pass of an end says that a beginning may follow. A session that starts from it refuses writes with 25P02, until the driver ends a transaction, or prepares or runs a statement without one.
 
+A statement that was prepared just after a missed pass got a needless 25P02 after every reconnection. It now runs, once the driver shows a pass from a transaction.
+
 **Not chosen.** To record each beginning. It is a part of `commit()`, which must not fail after it has committed, and a record that may be missing proves nothing.
 
 **Cost.** Those connections get one error, and so does one that reconnects just after a change to autocommit. A pass may have one more field.

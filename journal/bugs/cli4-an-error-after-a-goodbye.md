@@ -9,3 +9,5 @@
 **Fix.** A client that has said goodbye, or has closed its side, is sent no reason.
 
 **Tests.** `test_cli4_…` in `tests/bugs/test_outcomes.py`. **Cost.** None.
+
+**Second try.** It held in an independent test of 300 ends and pools.

@@ -20,3 +20,5 @@ transactions on a connection would need limits of their own, and a pass that car
 **Tests.** `test_cli5_…` in `tests/bugs/test_outcomes.py`. One runs random transactions from four threads, on one connection or one pass, while connections are cut. Another, in `test_arrow_java.py`, has the Java client.
 
 **Cost.** A program that began a transaction and did not name it in its statements, or that kept a prepared statement for the next one, must change. ADBC's need not.
+
+**Second try.** The first case held in an independent test with the Java client 18.3, which found [cli23](cli23-a-prepared-write-beside-gos-transaction.md) and [cli27](cli27-a-cursor-beside-a-transaction.md) beside it.

@@ -11,3 +11,5 @@
 **Cost.** A script that sent it through the shell must send the query itself, with `--format csv`.
 
 **Tests.** `test_cli6_…` in `tests/test_flight.py`.
+
+**Second try.** It held in an independent test's own cases.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_cli8_…` in `tests/test_flight.py`.
+
+**Second try.** It held in an independent test's own cases.

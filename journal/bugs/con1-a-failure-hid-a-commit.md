@@ -13,3 +13,5 @@
 **Cost.** One more line of JSON for each transaction of a script.
 
 **Tests.** `test_con1_…` in `tests/bugs/test_console_reports.py`.
+
+**Second try.** The first case held in an independent test, which found [con15](con15-an-export-was-called-rolled-back.md) and [con16](con16-the-editor-fell-behind-a-long-script.md) beside it.

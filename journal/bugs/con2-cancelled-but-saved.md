@@ -11,3 +11,5 @@
 **Cost.** A browser cannot tell a request that was never sent from a lost answer, so both are called unknown.
 
 **Tests.** `test_con2_…` in `tests/bugs/test_console_reports.py`.
+
+**Second try.** It held in an independent test's own cases.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_con5_…` in `tests/bugs/test_console_reports.py`.
+
+**Second try.** It held in an independent test's own cases.

@@ -11,3 +11,5 @@
 **Cost.** One request every 2 s for each visible page of an ended query.
 
 **Tests.** `test_con7_…` in `tests/bugs/test_console_reports.py`.
+
+**Second try.** An independent test of the clients only reran these tests, which passed.

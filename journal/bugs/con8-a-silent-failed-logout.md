@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_con8_…` in `tests/bugs/test_console_reports.py`.
+
+**Second try.** An independent test of the clients only reran these tests, which passed.

@@ -22,3 +22,5 @@ Two connections are known to share a pass if both are open at one coordinator, o
 knows to be broken counts as sharing. A record takes one more statement, and a commit by `EndTransaction` one read of the catalog. None of this was timed.
 
 **Left.** A connection that has recorded nothing is not seen from another coordinator, so a setting can still reach it when it reconnects.
+
+**Second try.** An independent test found [cli24](cli24-a-commit-refused-after-a-rollback-in-sql.md), and did not rerun the first case.

@@ -12,3 +12,5 @@ set since, is current. The commit checks that, so a leaked password that is repl
 **Cost.** A user with two sessions who changes her password in one must connect again to change it in the other.
 
 **Tests.** `test_led1_…` in `tests/bugs/test_lock_outs.py`.
+
+**Second try.** An independent test broke it in two other ways: [sec12](sec12-a-short-lock-out-ended-no-session.md) and [sec13](sec13-a-login-that-raced-a-reset.md).

@@ -14,3 +14,5 @@ marks its remaining writes as rolled back, since they can no longer commit. It d
 **Tests.** `test_n30_…` in `tests/test_history_of_writes.py`.
 
 **Cost.** Format: `queries` has a column `unsettled`, with a partial index. A write that does not commit at once updates its row twice more, without waiting for another sync. Not timed.
+
+**Second try.** The first case held in an independent test, which found [cli28](cli28-an-idle-statement-turned-failed.md) beside it.

@@ -17,3 +17,5 @@ When the first woke, the next `FETCH` got 55006.
 
 **Tests.** `test_p27_…` in `tests/bugs/test_admitted.py`, and `p27_…` in `crates/catalog/src/history/tests.rs`. `test_a_coordinator_that_sleeps_for_30_s_wakes_to_no_effect` asked for
 the error, and now asks for the whole answer.
+
+**Not chosen, for writes.** To run one again when its owner wakes. The history has called it `failed` by then, so somebody may have made it again, and an old owner is promised to commit no write.

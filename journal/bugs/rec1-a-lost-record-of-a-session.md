@@ -22,3 +22,5 @@ A client that repeats its login's pass may have been in a block of which nothing
 Each new Flight SQL session reads the catalog once. Format: a pass has three more fields, and a row of `passes` holds JSON.
 
 **Left.** A SQLite file that is overwritten by hand with a raw copy of itself keeps its continuity, unless a recovery follows. `pivotwell restore` does not.
+
+**Second try.** It held in an independent test's own cases.

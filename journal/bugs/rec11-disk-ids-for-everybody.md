@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_rec11_…` in `tests/bugs/test_lock_outs.py`.
+
+**Second try.** An independent test of the clients only reran these tests, which passed.

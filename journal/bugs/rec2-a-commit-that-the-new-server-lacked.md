@@ -12,3 +12,5 @@ From then on it succeeds or fails with 08007.
 **Tests.** `test_rec2_…` in `tests/bugs/test_outcomes.py`.
 
 **Cost.** A conflict on that second try is 08007, and no longer 40001.
+
+**Second try.** An independent test of the clients only reran these tests, which passed.

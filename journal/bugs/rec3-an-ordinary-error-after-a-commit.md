@@ -14,3 +14,5 @@ A driver whose commit is answered with 08007 begins no other transaction, so its
 **Tests.** `test_rec3_…` in `tests/bugs/test_outcomes.py` has the database refuse the nth write of a statement, for every n, three kinds of statement and five ways to commit.
 
 **Cost.** None. ADBC's transactions make one synced write fewer.
+
+**Second try.** Its tests passed for an independent test, which found [cli29](cli29-a-driver-missed-the-pass-of-its-beginning.md).

@@ -12,3 +12,5 @@ a shutdown, or a ticket that has expired or went to another coordinator. A state
 **Tests.** `test_rec9_…` in `tests/bugs/test_outcomes.py`.
 
 **Cost.** The answer of a call that also writes is converted twice. Other calls pay nothing.
+
+**Second try.** It held for 13 texts in an independent test, which found [cli30](cli30-a-late-error-after-a-commit.md) beside it.

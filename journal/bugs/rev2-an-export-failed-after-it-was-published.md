@@ -10,3 +10,5 @@
 its statement, as from the commit of the text that it ends, is 08007. The check no longer replaces an 08007 with its own error either.
 
 **Tests.** `test_rev2_…` in `tests/bugs/test_outcomes.py`. **Cost.** None.
+
+**Second try.** An independent test of the clients only reran these tests, which passed.

@@ -12,3 +12,5 @@ An export's is checked just before it is published.
 **Cost.** A write whose author is demoted while it runs now fails.
 
 **Tests.** `test_sec3_…` in `tests/bugs/test_lock_outs.py`.
+
+**Second try.** An independent test of the clients only reran these tests, which passed.

@@ -460,6 +460,18 @@ def test_cli29_a_driver_that_missed_a_beginnings_pass_commits_nothing_unasked(db
     assert keys(db) == [1, 2]
 
 
+def test_cli29_what_it_prepared_after_a_missed_pass_outlasts_a_reconnection(db, proxy):
+    driver = MissingPasses(proxy)
+    transaction = driver.begin()
+    insert = driver.prepare("INSERT INTO t VALUES (2)", transaction)
+    driver.take_pass()
+    proxy.cut()
+    driver.execute(insert)
+    assert keys(db) == [1]
+    driver.end(transaction, commit=True)
+    assert keys(db) == [1, 2]
+
+
 def test_cli31_a_driver_that_missed_the_pass_of_its_first_answer_may_write(db, proxy):
     driver = MissingPasses(proxy)
     asks_for_transactions = wire.command("CommandGetSqlInfo", wire.field(1, bytes([8])))

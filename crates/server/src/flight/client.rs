@@ -39,7 +39,7 @@ pub struct Client {
     returns_cookies: bool,
     /// Without a pass, its next connection cannot be told from a new client's.
     pub has_pass: bool,
-    /// Whether the pass is from a reply inside a transaction.
+    /// Whether the pass is from a reply inside a transaction, or from its end.
     pub pass_has_transaction: bool,
 }
 
@@ -71,7 +71,8 @@ impl Client {
             _ if agent.contains("tonic") && headers.contains_key(USER_HEADER) => Library::Shell,
             _ => Library::Other,
         };
-        let pass_has_transaction = pass.is_some_and(|it| it.transaction.is_some());
+        let pass_has_transaction =
+            pass.is_some_and(|it| it.transaction.is_some() || it.may_be_in_block);
         let mut cookies = headers.get_all(COOKIE).iter().filter_map(|it| it.to_str().ok());
         let returns_cookies = cookies.any(|it| it.contains(PROBE_COOKIE));
         Self { library, returns_cookies, has_pass: pass.is_some(), pass_has_transaction }

@@ -130,6 +130,8 @@ impl Service {
         }
         let scope = match scope {
             scope if is_unprepared || !self.client.is_adbc() => scope,
+            // Its passes tell a new session of its block, so the handle need not.
+            _ if self.client.pass_has_transaction => Scope::Open,
             Scope::Named(id) if !self.flight_session.transaction_ids.lock().contains(id) => {
                 Scope::Named(id)
             }
