@@ -230,3 +230,28 @@ def test_x23_time_does_not_tell_of_hidden_rows(tmp_path):
             return min(seconds_of(ada, "SELECT * FROM v") for _ in range(3))
 
         assert seconds(2_000_000) < 2 * seconds(10)
+
+
+def test_n13_the_log_says_who_dropped_or_granted_what(tmp_path):
+    with (
+        test_security.started(tmp_path) as cluster,
+        cluster.connect(user="root", password="root") as root,
+    ):
+        root.execute("""CREATE TABLE rates (n int); CREATE VIEW low AS SELECT n FROM rates;
+            CREATE VIEW high AS SELECT n FROM rates; GRANT SELECT ON rates TO ada""")
+        root.execute("DROP VIEW high; DROP TABLE rates CASCADE")
+        lines = [
+            'by="root" statement="GRANT" users="ada" on="rates"',
+            'dropped by="root" views="high"',
+            'dropped by="root" tables="rates" views="low"',
+        ]
+        for line in lines:
+            wait_until(lambda line=line: line in cluster.log_of(cluster.coordinator), line)
+
+
+@known_issue("erased values stay in the history", fails_with="assert 1 == 0")
+def test_n13_the_values_of_a_dropped_table_leave_the_history(cluster):
+    run(cluster, "CREATE TABLE erased AS SELECT 'a secret' AS word")
+    run(cluster, "DROP TABLE erased")
+    ((kept,),) = run(cluster, "SELECT count(*) FROM system.queries WHERE sql ~ 'a [s]ecret'")
+    assert kept == 0

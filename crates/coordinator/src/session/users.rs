@@ -223,12 +223,17 @@ impl Session {
         let (catalog, tag) = (self.tables().catalog().clone(), command.tag());
         let (UserCommand { mut change, of_all_tables }, by) = (command, self.identity.name.clone());
         let changing = self.engine.threads.finish(async move {
+            let mut on = None;
             let whom = match &mut change {
                 UserChange::Grant { what, to: users }
                 | UserChange::Revoke { what, from: users } => {
                     if of_all_tables {
                         *what = Readable::Relations(catalog.grantable()?);
                     }
+                    on = Some(match what {
+                        Readable::Relations(names) => names.join(", "),
+                        Readable::Everything => "ALL".to_owned(),
+                    });
                     users.join(", ")
                 }
                 UserChange::Create { name, .. }
@@ -238,7 +243,7 @@ impl Session {
                 UserChange::Drop { names, .. } => names.join(", "),
             };
             catalog.change_users(&change)?;
-            tracing::info!(by, statement = tag, users = whom, "users changed");
+            tracing::info!(by, statement = tag, users = whom, on, "users changed");
             Ok(tag)
         });
         changing.await

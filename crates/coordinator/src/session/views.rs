@@ -279,14 +279,16 @@ impl Session {
         if_exists: bool,
         dependents: Dependents,
     ) -> Result<&'static str> {
-        let catalog = self.tables().catalog().clone();
+        let (catalog, by) = (self.tables().catalog().clone(), self.identity.name.clone());
         let dropping = self.engine.threads.finish(async move {
             catalog.refresh()?;
             let views = catalog.views()?;
             let existing: Vec<_> =
                 names.iter().filter(|it| views.contains_key(*it)).cloned().collect();
-            catalog
-                .drop_views(&[names, dependents.to_drop(&existing, &catalog)?].concat(), if_exists)
+            let dependents = dependents.to_drop(&existing, &catalog)?;
+            catalog.drop_views(&[names, dependents.clone()].concat(), if_exists)?;
+            tracing::info!(by, views = [existing, dependents].concat().join(", "), "dropped");
+            Ok(())
         });
         dropping.await.map(|()| "DROP VIEW")
     }

@@ -1,0 +1,16 @@
+# n13: nothing recorded who dropped a table (mended; erased values stay)
+
+**How it showed.** Neither the history nor the log named the table of a `DROP` or a `GRANT`.
+
+**Found by** an independent test of users and rights.
+
+**Cause.** Only queries and changes of users were logged, the latter without their object.
+
+**Fix.** The coordinator logs the user, the tables and the views, with those that `CASCADE` takes.
+
+**Cost.** One line of the log.
+
+**Open: it needs a feature.** Values of a dropped table stay in the texts of `system.queries` until they are pruned, and in files that a backup names.
+To erase them would take a statement of its own, and would make that backup useless.
+
+**Tests.** Two `test_n13_…` in `tests/bugs/test_open_limits.py`. That of erased values is expected to fail.
