@@ -19,3 +19,5 @@ and only its last snapshot is left. The next commit clears it, since that has a 
 
 **Second try.** Lists were cut to each of their beginnings after random commits. That found
 [g23](g23-cut-manifest-lists-of-version-1.md).
+
+**What is left** is shown by the one `test_g20_…` that is expected to fail.

@@ -28,3 +28,6 @@ Exports and `ANALYZE` are let through: no rollback undoes the first, and running
 **Tests.** `test_k74_…` and `test_k78_…` in `tests/bugs/test_arrow_java.py`, with both versions. The earlier test, which wanted each entry of the batch to run, could never pass and is gone.
 
 **Second try.** By reading, and by the tests on both driver versions: no call of the driver was found that gets past the refusal. No new Java program was written.
+
+**What is left** is both bugs after opting in. The driver sends the same bytes for one entry as for three, and none for a rollback, so no fix is possible.
+One test of each is expected to fail.

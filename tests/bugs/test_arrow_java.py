@@ -158,6 +158,27 @@ def test_k78_no_write_outlives_a_rollback(jdbc, db, login):
     assert (len(writes), read, analysis) == (8, "1", "ok")
 
 
+@known_issue("after opting in, a batch without parameters runs once", fails_with=r"\[1, 4\] ==")
+@each_jdbc
+def test_k74_a_batch_without_parameters_runs_each_entry_after_opting_in(jdbc, db):
+    body = """var batch = c.prepareStatement("INSERT INTO t VALUES (4)");
+        batch.addBatch();
+        batch.addBatch();
+        batch.executeBatch();"""
+    jdbc(body, OPT_IN)
+    assert keys(db) == [1, 4, 4]
+
+
+@known_issue("after opting in, rollback() keeps the rows", fails_with=r"\[1, 2\] ==")
+@each_jdbc
+def test_k78_a_rollback_undoes_a_write_after_opting_in(jdbc, db):
+    body = """c.setAutoCommit(false);
+        c.createStatement().executeUpdate("INSERT INTO t VALUES (2)");
+        c.rollback();"""
+    jdbc(body, OPT_IN)
+    assert keys(db) == [1]
+
+
 @each_jdbc
 def test_k78_a_url_that_opts_in_writes_and_has_transactions_in_sql(jdbc, db):
     jdbc(

@@ -29,6 +29,7 @@ from harness import iceberg, namespaces, paths, s3
 from harness.cluster import Cluster, wait_until
 from harness.flight import query
 from harness.postgres import Postgres
+from tests.bugs import known_issue
 from tests.checker import network
 
 SMALL = {"workers": 2, "slots": 1, "memory": "512MiB", "disk": "200MB"}
@@ -309,6 +310,18 @@ def test_g3_a_manifest_list_that_lacks_its_end_is_refused(catalog, root, name):
 def test_g20_a_short_manifest_list_is_refused_without_its_parent(catalog, root, name):
     table = with_a_short_manifest_list(root, catalog, name)
     table.io.delete(table.snapshots()[0].manifest_list)
+    assert count_unless_refused(root, name) in (20, None)
+
+
+@known_issue("a cut manifest list without totals or parent passes", fails_with="assert 10 in")
+def test_g20_a_short_manifest_list_is_refused_without_totals_too(catalog, root, name, tmp_path):
+    table = with_a_short_manifest_list(root, catalog, name)
+    table.io.delete(table.snapshots()[0].manifest_list)
+    metadata = json.loads(table.metadata.model_dump_json())
+    for snapshot in metadata["snapshots"]:
+        snapshot["summary"] = {"operation": "append"}
+    (tmp_path / "metadata.json").write_text(json.dumps(metadata))
+    catalog.latest[table.name()] = str(tmp_path / "metadata.json")
     assert count_unless_refused(root, name) in (20, None)
 
 
