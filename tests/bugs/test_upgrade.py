@@ -20,7 +20,7 @@ import pytest
 from harness import disks, paths
 from harness.cluster import Cluster, wait_until
 from harness.preload import preloading
-from tests.bugs import known_issue, on_each_catalog
+from tests.bugs import on_each_catalog
 from tests.bugs.test_recovery import RECOVER, back_up, lose_catalog, started
 
 EARLIER = Path(__file__).with_name("made_by_2a11e0a.tar.gz")
@@ -229,17 +229,42 @@ def test_ops30_a_password_file_does_not_make_the_only_backup_useless(tmp_path):
         assert as_user(cluster, "admin", "SELECT * FROM later") == [(2,)]
 
 
-@known_issue("a backup has a key that a later restore has replaced", fails_with="lacks its key")
 def test_ops37_a_backup_outlasts_the_recovery_of_one_without_a_key(tmp_path):
+    """Each of the three has another key, and must read what each other one has sealed."""
     with earlier_without_users(tmp_path) as cluster:
         cluster.start()
-        monday = back_up(cluster)
-        lose_catalog(cluster, tmp_path / "old.db")
-        assert as_user(cluster, "root", RECOVER) == []
-        back_up(cluster, "tuesday")
+        backups = [back_up(cluster)]
+        for day in "tuesday", "wednesday":
+            lose_catalog(cluster, tmp_path / "old.db")
+            assert as_user(cluster, "root", RECOVER) == []
+            backups.append(back_up(cluster, day))
         as_user(cluster, "root", "CREATE USER root SUPERUSER PASSWORD 'root'")
-        lose_catalog(cluster, monday)
-        assert as_user(cluster, "root", RECOVER) == []
+        for n, backup in enumerate(backups):
+            as_user(cluster, "root", f"CREATE OR REPLACE VIEW later AS SELECT {n}")
+            lose_catalog(cluster, backup)
+            assert as_user(cluster, "root", RECOVER) == []
+            assert as_user(cluster, "root", "SELECT * FROM later") == [(n,)]
+        # It knows no more than a worker does.
+        lose_catalog(cluster, tmp_path / "old.db")
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="lacks its key"):
+            as_user(cluster, "root", RECOVER)
+
+
+def test_s50_each_start_asks_for_a_new_backup_until_one_can_read_the_replicas(tmp_path):
+    """An earlier release has upgraded it without users, and then let it have some."""
+
+    def warnings() -> int:
+        cluster.start()
+        cluster.stop()
+        logs = (cluster.folder / "logs").glob("coordinator*")
+        return sum(log.read_text().count("make a new backup") for log in logs)
+
+    with earlier(tmp_path, "sqlite") as cluster:
+        assert warnings() == 0
+        in_catalog(cluster, "INSERT INTO counters VALUES ('backups lack the key', 1)")
+        assert [warnings(), warnings()] == [1, 2]
+        back_up(cluster)
+        assert warnings() == 2
 
 
 def test_s50_so_does_one_without_users_until_a_newer_one_lets_users_be_made(tmp_path):

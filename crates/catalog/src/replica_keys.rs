@@ -9,15 +9,23 @@
 //! - If it has users, by their secret. A snapshot begins with the key, sealed by that secret.
 //! - If not, it has no secret at all. The records of such a cluster are sealed by its id, which workers
 //!   know, until it gets its first user. It needs a new backup before that.
+//!
+//! Each restore of such a backup draws another key, so the backups of one cluster may have several. Each
+//! key is also an X25519 secret, whose public key is replicated. A snapshot then begins with the public key
+//! of its own, in the place of what is sealed, and with its key, sealed by what it shares with each other one.
 
+use itertools::Itertools;
 use pivotwell_protocol::{Error, Result, SqlState};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::hmac;
+use x25519_dalek::{X25519_BASEPOINT_BYTES, x25519};
 
 use crate::replica_records::begin_lineage;
 use crate::{Transaction, values};
 
 const KEY: &str = "archive";
+/// Begins the name of each public key.
+const PUBLIC_KEY: &str = "public key ";
 const USERS_SECRET: &str = "decoy";
 /// A counter that is there from an upgrade until the next backup.
 pub(crate) const BACKUPS_LACK_KEY: &str = "backups lack the key";
@@ -30,7 +38,9 @@ pub(crate) struct Keys {
     own: Key,
     of_users: Option<Key>,
     of_cluster: Option<Key>,
-    /// The one with which a snapshot began.
+    /// Of all keys that the cluster's backups may have.
+    public: Vec<Key>,
+    /// What the beginning of a snapshot has given: a key that is shared with its writer, and then its own.
     unwrapped: Option<Key>,
 }
 
@@ -39,22 +49,44 @@ impl Keys {
         let own = secret(db, KEY)?.and_then(|it| it.try_into().ok());
         let sql = "SELECT id FROM cluster, counters WHERE name = $1";
         let cluster = db.value::<String>(sql, &values![HAD_KEYLESS_BACKUPS])?;
+        let sql = "SELECT value FROM secrets WHERE name LIKE $1";
+        let public: Vec<Vec<u8>> =
+            db.map(sql, &values![format!("{PUBLIC_KEY}%")], |row| row.get(0))?;
         Ok(Self {
             own: own.ok_or_else(|| Error::internal("the catalog has no key"))?,
             of_users: secret(db, USERS_SECRET)?.map(derive),
             of_cluster: cluster.map(derive),
+            public: public.into_iter().filter_map(|it| it.try_into().ok()).collect(),
             unwrapped: None,
         })
     }
 
     pub fn seal(&self, record: Vec<u8>, is_snapshot: bool) -> Result<Vec<u8>> {
-        match self.of_users {
-            None => seal(&self.of_cluster.unwrap_or(self.own), record),
-            Some(wrapper) if is_snapshot && wrapper != self.own => {
-                Ok([seal(&wrapper, self.own.into())?, seal(&self.own, record)?].concat())
-            }
-            Some(_) => seal(&self.own, record),
+        let Some(of_users) = self.of_users else {
+            return seal(&self.of_cluster.unwrap_or(self.own), record);
+        };
+        let head = if is_snapshot { self.wrap_own(of_users)? } else { Vec::new() };
+        Ok([head, seal(&self.own, record)?].concat())
+    }
+
+    /// For every backup that lacks the key.
+    fn wrap_own(&self, of_users: Key) -> Result<Vec<u8>> {
+        let own_public = public_key(self.own);
+        let others = self.public.iter().filter(|it| **it != own_public);
+        let mut wrappers = Vec::from_iter(others.map(|it| self.shared_with(*it)));
+        let mut head = Vec::new();
+        if !wrappers.is_empty() {
+            head = frame([0; NONCE_LEN], &own_public);
         }
+        wrappers.extend(Some(of_users).filter(|it| *it != self.own));
+        for wrapper in wrappers {
+            head.extend(seal(&wrapper, self.own.into())?);
+        }
+        Ok(head)
+    }
+
+    fn shared_with(&self, public: Key) -> Key {
+        derive(x25519(self.own, public))
     }
 
     /// Takes the first record off `records`. `None` if it is damaged, or has another key.
@@ -62,6 +94,10 @@ impl Keys {
         let length = u64::from_le_bytes(records.split_off(..8)?.try_into().ok()?);
         let nonce = records.split_off(..NONCE_LEN)?;
         let sealed = records.split_off(..usize::try_from(length).ok()?)?;
+        if let Ok(writer) = sealed.try_into() {
+            self.unwrapped = Some(self.shared_with(writer));
+            return self.open_next(records);
+        }
         let keys = [self.unwrapped, Some(self.own), self.of_users, self.of_cluster];
         let opened = keys.iter().flatten().find_map(|key| {
             let (nonce, mut bytes) =
@@ -75,8 +111,8 @@ impl Keys {
         if sealed.len() != size_of::<Key>() + CHACHA20_POLY1305.tag_len() {
             return opened;
         }
-        // A backup from before the first user cannot open it, and has the key itself.
-        self.unwrapped = opened.and_then(|key| key.try_into().ok());
+        // It may be sealed for other backups.
+        self.unwrapped = opened.and_then(|key| key.try_into().ok()).or(self.unwrapped);
         self.open_next(records)
     }
 }
@@ -84,16 +120,27 @@ impl Keys {
 /// Unless the catalog has one.
 pub(crate) fn make_key(db: &Transaction) -> Result<()> {
     let of_users = secret(db, USERS_SECRET)?.map(derive);
-    let key = of_users.unwrap_or_else(rand::random).to_vec();
-    let sql = "INSERT INTO secrets VALUES ($1, $2) ON CONFLICT DO NOTHING";
-    if db.execute(sql, &values![KEY, key])? == 0 {
-        return Ok(());
-    }
-    if of_users.is_none() && db.value::<u64>("SELECT count(*) FROM backups", &[])? > Some(0) {
+    if add_secret(db, KEY, of_users.unwrap_or_else(rand::random))?
+        && of_users.is_none()
+        && db.value::<u64>("SELECT count(*) FROM backups", &[])? > Some(0)
+    {
         db.advance(BACKUPS_LACK_KEY, 1)?;
         db.advance(HAD_KEYLESS_BACKUPS, 1)?;
     }
-    begin_lineage(db)
+    publish_key(db)
+}
+
+/// Has the replicas tell whatever catalog recovers from them that backups may have this one's key.
+pub(crate) fn publish_key(db: &Transaction) -> Result<()> {
+    let public = public_key(Keys::read(db)?.own);
+    let name = format!("{PUBLIC_KEY}{:02x}", public.iter().format(""));
+    if add_secret(db, &name, public)? { begin_lineage(db) } else { Ok(()) }
+}
+
+/// Says whether the name was new.
+fn add_secret(db: &Transaction, name: &str, value: Key) -> Result<bool> {
+    let sql = "INSERT INTO secrets VALUES ($1, $2) ON CONFLICT DO NOTHING";
+    Ok(db.execute(sql, &values![name, value.to_vec()])? > 0)
 }
 
 /// For the commit of the first user, from which on the records are secret.
@@ -101,7 +148,8 @@ pub(crate) fn require_a_backup_with_the_key(db: &Transaction) -> Result<()> {
     // A password file makes the first user before anything else has asked for the key.
     make_key(db)?;
     if db.counter(BACKUPS_LACK_KEY)? == 0 {
-        return Ok(());
+        // Only a snapshot gives the key to the backups that have another.
+        return if Keys::read(db)?.public.len() > 1 { begin_lineage(db) } else { Ok(()) };
     }
     let message = "the catalog needs a new backup before its first user";
     Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
@@ -119,6 +167,10 @@ fn derive(source: impl AsRef<[u8]>) -> Key {
     std::array::from_fn(|at| tag.as_ref()[at])
 }
 
+fn public_key(secret: Key) -> Key {
+    x25519(secret, X25519_BASEPOINT_BYTES)
+}
+
 fn cipher(key: &Key) -> Result<LessSafeKey> {
     UnboundKey::new(&CHACHA20_POLY1305, key).map(LessSafeKey::new).map_err(Error::internal)
 }
@@ -128,5 +180,9 @@ fn seal(key: &Key, mut bytes: Vec<u8>) -> Result<Vec<u8>> {
     cipher(key)?
         .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes)
         .map_err(Error::internal)?;
-    Ok([&(bytes.len() as u64).to_le_bytes()[..], &nonce, &bytes].concat())
+    Ok(frame(nonce, &bytes))
+}
+
+fn frame(nonce: [u8; NONCE_LEN], bytes: &[u8]) -> Vec<u8> {
+    [&(bytes.len() as u64).to_le_bytes()[..], &nonce, bytes].concat()
 }

@@ -19,7 +19,7 @@ use crate::giving_up::{note_forced, read_history};
 use crate::history::forget_running_queries;
 use crate::manifests::{REVISION, add_epochs, read_epochs};
 use crate::migrations::LAYOUT;
-use crate::replica_keys::Keys;
+use crate::replica_keys::{Keys, publish_key};
 use crate::statistics::without_sample;
 use crate::{Catalog, Durability, Row, Transaction, replica_set, values};
 
@@ -272,6 +272,7 @@ impl Changes {
         if !self.whole.contains_key(LAST_FORCED) {
             note_forced(db)?;
         }
+        publish_key(db)?;
         db.advance(RECOVERIES, 1)?;
         forget_running_queries(db)?;
         begin_lineage(db)
