@@ -23,6 +23,7 @@ from tests.bugs.test_recovery import (
     ACCEPT,
     NUMBERS,
     RECOVER,
+    archive_of,
     await_workers,
     back_up,
     lose_catalog,
@@ -36,6 +37,7 @@ from tests.test_catalog_quorum import SOON, await_replicas, kill, roll_back_in_p
 
 AHEAD = "ahead of the catalog"
 VIEW = "SELECT * FROM v"
+UNNOTICED = known_issue("no node that runs knows of the rollback", fails_with="an old answer")
 
 
 def with_flags(node: Node, **flags) -> Node:
@@ -284,6 +286,75 @@ def test_n3_a_disk_that_a_snapshot_rolled_back_does_not_vouch(tmp_path):
         assert run(cluster, VIEW) == [(2,)]
 
 
+def roll_back_behind_a_coordinator(cluster: Cluster, folder: Path) -> Path:
+    """Another coordinator confirms an insert. Snapshots then take it from the database and from two
+    workers, and the third is away. Returns a backup from before."""
+    rolled_back = cluster.workers[:2]
+    run(cluster, "CREATE TABLE t WITH (copies = 3) AS SELECT 1 AS n")
+    await_replicas(cluster, cluster.workers)
+    backup = back_up(cluster)
+    kill_all(cluster)
+    snapshot(cluster, folder / "old.db")
+    for worker in rolled_back:
+        shutil.copytree(worker.dir.rename(folder / worker.name), worker.dir)
+    with_flags(cluster.coordinator, dir=folder / "second")
+    start_with(cluster, cluster.workers, empty_disk=False)
+    run(cluster, "INSERT INTO t VALUES (2)")
+    rolled_back[0].kill()
+    run(cluster, "CREATE VIEW v AS SELECT 1")
+    for node in cluster.coordinator, *cluster.workers[1:]:
+        node.kill()
+    roll_back_in_place(cluster, folder / "old.db")
+    for worker in rolled_back:
+        shutil.rmtree(worker.dir)
+        (folder / worker.name).rename(worker.dir)
+    with_flags(cluster.coordinator, dir=cluster.coordinator.dir)
+    start_with(cluster, rolled_back, empty_disk=False)
+    return backup
+
+
+@UNNOTICED
+def test_n3_nor_does_it_beside_a_coordinator_that_missed_the_commit(tmp_path):
+    with started(tmp_path, workers=3, catalog="sqlite") as cluster:
+        roll_back_behind_a_coordinator(cluster, tmp_path)
+        assert ask(cluster, cluster.coordinator, NUMBERS) != [(1,)], "an old answer"
+
+
+def test_n3_the_same_start_without_a_rollback_must_answer(tmp_path):
+    """The nodes that run have the same disks as in the test above."""
+    with started(tmp_path, workers=3, catalog="sqlite") as cluster:
+        run(cluster, "CREATE TABLE t WITH (copies = 3) AS SELECT 1 AS n")
+        await_replicas(cluster, cluster.workers)
+        back_up(cluster)
+        kill_all(cluster)
+        start_with(cluster, cluster.workers[:2], empty_disk=False)
+        assert run(cluster, NUMBERS) == [(1,)]
+
+
+def test_ops25_a_history_that_snapshots_have_outvoted_can_be_brought_back(tmp_path):
+    with started(tmp_path, workers=3, catalog="sqlite") as cluster:
+        *rolled_back, intact = cluster.workers
+        backup = roll_back_behind_a_coordinator(cluster, tmp_path)
+        run(cluster, "CREATE VIEW other AS SELECT 1")
+        outvoted = records(intact)
+        cluster.restart(intact)
+        wait_until(lambda: records(intact) != outvoted, "it to be outvoted")
+        aside = intact.dir / "tables/set-aside"
+        (replica,) = aside.glob("replica-*")
+        wait_until(lambda: list(aside.glob("*.parquet")), "the insert's file")
+
+        replace_catalog(cluster, backup)
+        replica.rename(archive_of(intact))
+        for worker in rolled_back:
+            archive_of(worker).unlink()
+        for worker in cluster.workers:
+            (worker.dir / "tables/stamp").unlink()
+        start_with(cluster, cluster.workers)
+        await_state(cluster, [intact], AHEAD)
+        assert [state_of(cluster, it) for it in (RECOVER, ACCEPT)] == ["55000", None]
+        assert run(cluster, NUMBERS) == [(1,), (2,)]
+
+
 def test_n4_a_restore_under_a_coordinator_gives_no_old_answer(tmp_path):
     """It sleeps through the change and the restore, for less than its lease."""
     with (
@@ -471,13 +542,19 @@ def test_ops25_disks_from_copies_do_not_outvote_one_with_a_confirmed_commit(tmp_
         assert run(cluster, NUMBERS) == [(1,), (2,)]
 
 
-def test_ops26_workers_that_never_noticed_their_absence_vouch_for_no_backup(tmp_path):
+@pytest.mark.parametrize("how", ["restored", pytest.param("in place", marks=UNNOTICED)])
+def test_ops26_workers_that_never_noticed_their_absence_vouch_for_no_backup(tmp_path, how):
     """The coordinator goes on at an address that only one worker is given."""
-    with started(tmp_path, workers=3) as cluster:
+    with started(
+        tmp_path, workers=3, **({"catalog": "sqlite"} if how == "in place" else {})
+    ) as cluster:
         coordinator, went_on = cluster.coordinator, cluster.workers[0]
         run(cluster, "CREATE VIEW v AS SELECT 1")
         backup, elsewhere = back_up(cluster), ports.free_address()
         await_replicas(cluster, cluster.workers)
+        if how == "in place":
+            coordinator.kill()
+            snapshot(cluster, tmp_path / "old.db")
         cluster.restart(with_flags(coordinator, listen=elsewhere))
         cluster.restart(with_flags(went_on, coordinator=elsewhere))
         await_workers(cluster, 1)
@@ -486,11 +563,16 @@ def test_ops26_workers_that_never_noticed_their_absence_vouch_for_no_backup(tmp_
 
         for node in coordinator, went_on:
             node.kill()
-        cluster.set_catalog_aside("lost")
-        restore = [paths.PROGRAM, "restore", "--catalog", cluster.catalog, "--from", backup]
-        subprocess.run(restore, check=True)
+        if how == "in place":
+            roll_back_in_place(cluster, tmp_path / "old.db")
+        else:
+            cluster.set_catalog_aside("lost")
+            restore = [paths.PROGRAM, "restore", "--catalog", cluster.catalog, "--from", backup]
+            subprocess.run(restore, check=True)
         cluster.restart(with_flags(coordinator, listen=coordinator.address), empty_disk=True)
         await_workers(cluster, 2)
+        if how == "in place":
+            assert ask(cluster, coordinator, VIEW) != [(1,)], "an old answer"
         assert state_of(cluster, SOON + VIEW) == "57014"
         cluster.restart(with_flags(went_on, coordinator=coordinator.address))
         assert run(cluster, RECOVER) == []

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use pivotwell_formats::storage::own_files::{
     CATALOG_REPLICA as NAME, CATALOG_REPLICA_DRAFT as DRAFT,
 };
-use pivotwell_protocol::{Bytes, RecordPiece, RecordSpan, ReplicaStatus};
+use pivotwell_protocol::{Bytes, CommitId, RecordPiece, RecordSpan, ReplicaStatus};
 use pivotwell_runtime::disk::{Disk, Kept};
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 use xxhash_rust::xxh3::Xxh3;
@@ -125,6 +125,17 @@ impl ReplicaFile {
             ranges.map(|range| Piece(known.file.clone(), range)).collect()
         };
         known.as_ref().map(of).unwrap_or_default()
+    }
+
+    /// Returns the last commit of the copy.
+    pub fn copy_to(&self, target: &File) -> io::Result<CommitId> {
+        let status = self.change(|known| {
+            for piece in pieces(0..end_of(&known.chain)) {
+                target.write_all_at(&read(&known.file, piece.clone())?, piece.start)?;
+            }
+            Ok(known)
+        })?;
+        status.head.map(|it| it.commit).ok_or_else(|| damaged("it has no record"))
     }
 
     /// After an error the file is read anew.

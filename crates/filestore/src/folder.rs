@@ -5,7 +5,8 @@
 //!   stamp           the latest commit that it has been told of
 //!   ID.parquet      a copy
 //!   drafts/         files that are being written; emptied at each start
-//!   set-aside/      files that a restored catalog does not know, until a catalog names them
+//!   set-aside/      files that a restored catalog does not know, until a catalog names them,
+//!                   and replicas whose history was outvoted
 //! ```
 //!
 //! The disk is the truth: an inventory looks at it afresh. A copy is good only if this process has
@@ -199,6 +200,14 @@ impl Folder {
             self.note_commit(end.span.mark.commit, &end.replica_set)?;
         }
         Ok(self.describe(replica))
+    }
+
+    pub fn set_replica_aside(&self) -> io::Result<()> {
+        let (draft, aside) = (self.incoming()?.file, self.path.join(SET_ASIDE));
+        let CommitId { revision, epoch } = self.replica.copy_to(draft.as_file())?;
+        draft.as_file().sync_all().and_then(|()| fs::create_dir_all(&aside))?;
+        draft.persist(aside.join(format!("replica-{revision}-{epoch}")))?;
+        [&aside, &self.path].iter().try_for_each(|folder| File::open(folder)?.sync_all())
     }
 
     fn place(&self, id: FileId) -> PathBuf {

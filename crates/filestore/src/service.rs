@@ -59,6 +59,9 @@ impl FileService for FileStore {
             FileRequest::TakeBack(files) => {
                 self.reply(move |folder| folder.take_back(&files).map(|()| FileReply::Done))
             }
+            FileRequest::SetReplicaAside => {
+                self.reply(|folder| folder.set_replica_aside().map(|()| FileReply::Done))
+            }
             FileRequest::Inventory { fence } => {
                 self.0.folder.absence.lock().note_question();
                 self.reply(move |folder| folder.inventory(fence).map(FileReply::Inventory))

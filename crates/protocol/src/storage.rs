@@ -199,6 +199,8 @@ pub enum FileRequest {
     RecallReplica,
     /// Make copies again of these files that were set aside.
     TakeBack(Vec<FileId>),
+    /// Keep a copy of the replica among the files that are set aside.
+    SetReplicaAside,
 }
 
 /// What a disk knows of the catalog. Every disk has a commit id, and a few have a replica: a snapshot,

@@ -139,6 +139,13 @@ impl Storage {
         if seen.is_empty() {
             return Ok(false);
         }
+        // Disks that snapshots have rolled back can outvote a confirmed commit, and nothing shows that.
+        for Member { holder, .. } in members.values().filter(|it| it.ahead.is_some()) {
+            let keeping = self.0.workers.ask(holder, FileRequest::SetReplicaAside);
+            if !matches!(clock::timeout(FOR_LATE_WORKERS, keeping).await, Some(Ok(_))) {
+                return Ok(false);
+            }
+        }
         match self.blocking(move |it| it.0.catalog.give_up_unconfirmed(&seen, period)).await {
             Ok(()) => tracing::warn!("gave up commits that were never confirmed"),
             Err(error) if error == unproven() => {}
