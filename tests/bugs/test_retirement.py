@@ -8,10 +8,12 @@ import pytest
 
 from harness import disks
 from harness.cluster import Cluster, Node, wait_until
+from harness.web import ask
 from tests.bugs.faulty_disk import during, with_faulty_disks
-from tests.bugs.test_histories import add_worker
-from tests.bugs.test_recovery import back_up
+from tests.bugs.test_histories import add_worker, start_with
+from tests.bugs.test_recovery import RECOVER, await_workers, back_up, replace_catalog, started
 from tests.bugs.test_storage import error_of, run, small_cluster
+from tests.test_catalog_quorum import await_replicas
 
 ONE_COPY = "CREATE TABLE t WITH (copies = 1) AS SELECT 1 AS n"
 LISTED = "SELECT 1 FROM system.workers WHERE stored_files > 0"
@@ -142,3 +144,37 @@ def test_ops12_a_replica_that_drains_waits_to_hand_over(tmp_path):
         wait_until(lambda: not leaving.alive, "it to leave")
         assert "drained" in cluster.log_of(leaving)
         assert run(cluster, "CREATE VIEW w AS SELECT 1") == []
+
+
+def restart_without(cluster: Cluster, worker: Node) -> None:
+    await_replicas(cluster, cluster.workers)
+    worker.kill()
+    cluster.restart(cluster.coordinator)
+    await_workers(cluster, len(cluster.workers) - 1)
+
+
+def test_n32_a_worker_is_still_lost_after_its_coordinator_restarts(tmp_path):
+    def await_lost(count: int) -> None:
+        line = f"pivotwell_workers_lost {count}"
+        wait_until(lambda: line in ask(cluster.addresses["http"], "/metrics").text, line, 20)
+
+    with started(tmp_path, workers=3) as cluster:
+        restart_without(cluster, cluster.workers[0])
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        await_lost(1)
+        cluster.restart(cluster.workers[0])
+        await_lost(0)
+        restart_without(cluster, cluster.workers[1])
+        run(cluster, "ALTER WORKER 'worker-1' RETIRE")
+        await_lost(0)
+
+
+def test_ops39_a_replica_that_is_retired_after_a_restart_leaves_the_set(tmp_path):
+    with started(tmp_path, workers=3) as cluster:
+        gone, *left = cluster.workers
+        restart_without(cluster, gone)
+        run(cluster, f"ALTER WORKER '{gone.name}' RETIRE")
+        await_replicas(cluster, left)
+        replace_catalog(cluster, back_up(cluster))
+        start_with(cluster, left)
+        assert run(cluster, RECOVER) == []

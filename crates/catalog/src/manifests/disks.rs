@@ -70,8 +70,13 @@ impl Manifests {
     pub fn is_retiring(&self, holder: &Holder) -> bool {
         match self.disks.get(&holder.disk) {
             Some(known) => known.retiring,
-            None => self.disks.values().any(|it| it.retiring && it.holder.name == holder.name),
+            None => self.has_retired(&holder.name),
         }
+    }
+
+    /// Whether the worker has been told to retire.
+    pub fn has_retired(&self, worker: &str) -> bool {
+        self.disks.values().any(|it| it.retiring && it.holder.name == worker)
     }
 }
 

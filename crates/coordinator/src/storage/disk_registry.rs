@@ -30,6 +30,8 @@ pub(super) struct DiskRegistry {
     pub epochs: Epochs,
     /// How many zones a file's copies must be in, as of the last round.
     pub zones_needed: usize,
+    /// As of the last review, for reports that must not wait for the database.
+    pub replica_set: ReplicaSet,
 }
 
 #[derive(Clone)]
@@ -321,10 +323,21 @@ impl Storage {
     }
 
     /// The names of the workers that have gone without a drain, and are neither back nor retired.
+    /// Of the time before this coordinator started, it knows only those that the catalog still counts on.
     pub fn lost_workers(&self) -> BTreeSet<String> {
-        let known = self.0.catalog.last_manifests();
-        let retired = known.disks.values().filter(|it| it.retiring);
-        &self.0.driver.lost_workers() - &retired.map(|it| it.holder.name.clone()).collect()
+        let (known, mut lost) = (self.0.catalog.last_manifests(), self.0.driver.lost_workers());
+        let disk_registry = self.0.disk_registry.borrow();
+        let unseen = known
+            .disks
+            .iter()
+            .filter(|(disk, it)| !it.is_given_up && !disk_registry.members.contains_key(disk));
+        let counted_on =
+            unseen.map(|(_, it)| &*it.holder.name).chain(disk_registry.replica_set.workers());
+        let absent =
+            counted_on.filter(|it| disk_registry.disk_of(it).is_none() && !self.is_removed(it));
+        lost.extend(absent.map(str::to_owned));
+        lost.retain(|it| !known.has_retired(it));
+        lost
     }
 
     /// Whether what is on the disk has been compared with the catalog.

@@ -38,6 +38,10 @@ impl Storage {
             }
             if let Ok(set) = self.replica_set().await {
                 self.hold_replicas(&set);
+                self.0.disk_registry.send_if_modified(|it| {
+                    it.replica_set = ReplicaSet::clone(&set);
+                    false
+                });
             }
             let _ = tokio::time::timeout(interval, self.0.review_wanted.notified()).await;
         }
@@ -138,9 +142,10 @@ impl Storage {
         set.forced(&present).filter(|_| has_removed && set.workers().all(serves_or_is_removed))
     }
 
-    /// All workers that have joined, and the members of `set` that are overdue without having done so.
+    /// All workers that have joined, and the members of `set` that are overdue or retired without having done so.
     fn candidates(&self, set: &ReplicaSet, last: Option<CommitId>) -> Vec<Candidate> {
         let (is_keeper, leaving) = (self.is_keeper(), self.0.driver.leaving_workers());
+        let known = self.0.catalog.last_manifests();
         let disk_registry = self.0.disk_registry.borrow();
         let availability = |it: &Member| {
             let is_overdue = match it.serves() {
@@ -177,11 +182,13 @@ impl Storage {
             .members
             .iter()
             .chain(&set.previous)
-            .filter(|it| has_waited && disk_registry.disk_of(&it.worker).is_none());
-        let unseen = unseen.map(|it| Candidate {
-            replica: it.clone(),
-            availability: Availability::Overdue,
-            is_up_to_date: false,
+            .filter(|it| disk_registry.disk_of(&it.worker).is_none());
+        let unseen = unseen.filter_map(|it| {
+            let availability = match known.has_retired(&it.worker) {
+                true => Availability::Retiring,
+                false => has_waited.then_some(Availability::Overdue)?,
+            };
+            Some(Candidate { replica: it.clone(), availability, is_up_to_date: false })
         });
         renamed.chain(joined).chain(unseen).collect()
     }
