@@ -84,6 +84,21 @@ def test_a_query_keeps_its_time_zone(tmp_path):
     assert sorted(rows) == [(n, clock[:-3], clock[:10], 200) for n, clock in clocks]
 
 
+def test_run1_a_drain_under_a_busy_reader_keeps_rows_that_cannot_be_made_again(tmp_path):
+    """The reader notices the drain while the coordinator is still freeing its spool."""
+    sql = "SELECT n, random(), repeat(md5(n::text), 8) FROM generate_series(1, 1000000) AS s (n)"
+    with (
+        Cluster(tmp_path / "cluster", workers=2, coordinators=2) as cluster,
+        Shell(cluster.coordinators, sql) as shell,
+    ):
+        stream = (n for n, *_ in shell.rows(int, len, len))
+        numbers = list(itertools.islice(stream, 200_000))
+        os.kill(cluster.coordinator.pid, signal.SIGTERM)
+        assert sorted([*numbers, *stream]) == list(range(1, 1_000_001))
+        with cluster.connect(cluster.coordinators[1]) as watcher:
+            assert watcher.execute("SELECT max(takeovers) FROM system.queries").fetchone()[0] > 0
+
+
 def stream_through(database: Database, fault, sql: str = JOIN, **settings) -> Shell:
     """`fault` is entered in mid-stream, and left when the whole answer has come."""
     with Shell(database.cluster.coordinators, sql, **settings) as shell:
@@ -257,9 +272,11 @@ def test_a_coordinator_that_sleeps_for_30_s_wakes_to_no_effect(tmp_path, catalog
         reader.execute("SET application_name = afterwards")
         assert reader.execute("SELECT count(*) FROM nation").fetchone() == (25,)
         assert rows == sorted(reader.execute(JOIN))
-        taken, (read, _), write = [(record_of(client, tag), log_of(client, tag)) for tag in tags]
+        taken, (read, log), write = [(record_of(client, tag), log_of(client, tag)) for tag in tags]
         assert [taken, write] == before[::2]
         assert (read.state, read.error, read.rows_streamed) == ("finished", None, len(rows))
+        assert log[: len(before[1][1])] == before[1][1]
+        assert {1, *(it.plan_version for it in log)} == set(range(1, read.plan_version + 1))
         assert not client.records("SELECT 1 FROM system.tables WHERE name = 'pairs'")
 
 

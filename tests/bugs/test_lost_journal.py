@@ -40,6 +40,14 @@ def cut_journal(postgres: Postgres) -> None:
     in_database(postgres, "DELETE FROM journals WHERE part > (SELECT min(part) FROM journals)")
 
 
+def cut_journal_after(postgres: Postgres, checkpoint: int) -> None:
+    """Each save begins with the checkpoint of the one before it, seven bits to a byte."""
+    *low, high = (checkpoint >> at & 127 for at in range(0, checkpoint.bit_length(), 7))
+    following = "SELECT part FROM journals WHERE position(%s IN entries) = 1"
+    cut = f"DELETE FROM journals WHERE part >= ({following}) RETURNING part"
+    assert in_database(postgres, cut, bytes([*(it | 128 for it in low), high]))
+
+
 def await_adoption(cluster: Cluster, adopter: Node) -> None:
     """It then has time to make pages of its own, beyond the client's count of rows."""
     await_service(cluster, adopter)
@@ -75,6 +83,29 @@ def test_p55_no_client_goes_on_with_pages_that_were_made_for_a_stale_request(tmp
         owner.kill()
         cut_journal(postgres)
         stale.read(other, until=len(reader.numbers) - 10_000)
+        with pytest.raises(pyarrow.ArrowException, match=LOST):
+            reader.read(other)
+
+
+@pytest.mark.parametrize("maker", ["an adopter", "a stale request", "the client that it covers"])
+def test_p55_a_journal_that_keeps_its_first_pages_serves_nobody_with_later_ones(tmp_path, maker):
+    with started(tmp_path) as (cluster, postgres):
+        (owner, other), reader = cluster.coordinators, Reader(cluster, 0)
+        reader.read(owner, until=1000)
+        covered = copy.copy(reader)
+        covered.numbers = list(reader.numbers)
+        reader.read(owner, until=ROWS * 3 // 4)
+        assert reader.checkpoint != covered.checkpoint
+        owner.kill()
+        cut_journal_after(postgres, covered.checkpoint)
+        if maker == "the client that it covers":
+            covered.read(other)
+            assert sorted(covered.numbers) == list(range(1, ROWS + 1))
+            return
+        if maker == "an adopter":
+            await_adoption(cluster, other)
+        else:
+            covered.read(other, until=len(reader.numbers) - 10_000)
         with pytest.raises(pyarrow.ArrowException, match=LOST):
             reader.read(other)
 

@@ -428,8 +428,11 @@ def test_p26_a_restored_catalog_that_alone_is_left_is_refused(tmp_path, catalog)
             start_with_empty_folders()
             assert state_of(cluster, "SELECT * FROM v") == "55000"
         run(cluster, ACCEPT)
-        cluster.stop()
-        cluster.start()
+        # A catalog that still counted as a copy would wait for both workers.
+        kill_all(cluster)
+        for node in cluster.coordinator, cluster.workers[0]:
+            cluster.restart(node)
+        await_workers(cluster, 1)
         assert run(cluster, "SELECT * FROM v") == [(1,)]
 
 
@@ -447,19 +450,27 @@ def test_p26_a_standby_that_lagged_and_alone_is_left_is_refused(tmp_path):
 
 
 def test_p26_a_failover_that_was_lived_through_is_not_held_against_the_catalog(tmp_path):
+    """The backup of a standby that has never been proven would replace no other."""
+
     def has_settled() -> bool:
         with psycopg.connect(cluster.catalog) as database:
             ((home,),) = database.execute("SELECT value FROM counters WHERE name = 'home'")
         return home >> 32 > 1
 
     with started(tmp_path, catalog="postgres") as cluster:
+        earlier = back_up(cluster).read_bytes()
         run(cluster, "CREATE VIEW v AS SELECT 1")
         cluster.postgres.fail_over()
         wait_until(has_settled, "it to note its new timeline")
         cluster.stop()
+        assert back_up(cluster).read_bytes() != earlier
         shutil.rmtree(cluster.workers[0].dir)
         cluster.start()
         assert run(cluster, "SELECT * FROM v") == [(1,)]
+        cluster.stop()
+        cluster.postgres.fail_over()
+        with pytest.raises(subprocess.CalledProcessError):
+            back_up(cluster)
 
 
 def test_p26_a_coordinators_record_does_not_stand_in_for_emptied_replicas(cluster):
