@@ -17,6 +17,9 @@ use pivotwell_protocol::{Bytes, DiskId, FileId, Health, Inventory, NEIGHBOURS};
 const TRANSFERS_AT_ONCE: usize = 6;
 /// Files move only from or to a disk that is this far from the mean.
 const IMBALANCE_PERCENT: u64 = 15;
+/// And only between two disks that differ by this much of the mean. A smaller difference changes its
+/// sign with every few inserts, and small files would follow it back and forth.
+const DIFFERENCE_PERCENT: u64 = 7;
 
 pub struct Survey<'a> {
     pub disks: &'a BTreeMap<DiskId, DiskState>,
@@ -76,7 +79,10 @@ pub struct Plan {
 pub fn plan(survey: &Survey<'_>) -> Plan {
     let mut round = Round::new(survey);
     let (mut short, mut whole) = (Vec::new(), Vec::new());
-    for (position, file) in survey.files.iter().enumerate() {
+    // The loads lack a finished copy until it is listed, so the largest are listed first.
+    let mut by_size = Vec::from_iter(survey.files.iter().enumerate());
+    by_size.sort_by_key(|(_, file)| std::cmp::Reverse(file.size));
+    for (position, file) in by_size {
         let found = round.found.remove(&file.id).unwrap_or_default();
         if file.tended {
             let copies = round.relist(position, found);
@@ -250,7 +256,9 @@ impl<'a> Round<'a> {
         let good: Vec<_> = copies.unlisted().filter(|it| it.health == Health::Good).collect();
         for Found { disk, .. } in good {
             let fullest = self.firm(&copies).map(|holder| self.bytes(holder)).max().unwrap_or(0);
-            let evens_out = self.bytes(disk) + file.size.0 < fullest;
+            // The loads already count a transfer that is underway, and would count it twice.
+            let evens_out = self.underway(file.id).next().is_none()
+                && self.evens_out(fullest, self.bytes(disk), file.size.0);
             let firm: Vec<_> = self.firm(&copies).collect();
             let adds_a_zone =
                 self.is_apart(disk, &firm) && self.count_zones(firm.iter().copied()) < file.copies;
@@ -345,20 +353,29 @@ impl<'a> Round<'a> {
         let movable = self.firm(copies).filter(|disk| !is_crowded || is_doubled(disk));
         let fullest = movable.max_by_key(|&disk| self.bytes(disk));
         // A new disk can be filled only by its neighbours, who may all have less than the mean.
-        let margin = self.mean_bytes * IMBALANCE_PERCENT / 100;
+        let margin = self.percent_of_mean(IMBALANCE_PERCENT);
         let least = self.targets.first().map_or(u64::MAX, |&(bytes, _)| bytes);
-        let can_give =
-            |disk| self.bytes(disk) > self.mean_bytes.min(least.saturating_add(2 * margin));
+        let can_give = |disk| self.bytes(disk) > self.mean_bytes.min(least.saturating_add(margin));
         let Some(source) = fullest.filter(|&disk| is_crowded || can_give(disk)) else { return };
         let apart = is_crowded || !is_doubled(&source);
         let Some(target) = self.emptiest(self.neighbours(copies, &others(source), apart)) else {
             return;
         };
-        let (from, to) = (self.bytes(source), self.bytes(target));
-        let uneven = from > self.mean_bytes + margin || to + margin < self.mean_bytes;
-        if is_crowded || uneven && to + 2 * size <= from {
+        if is_crowded || self.evens_out(self.bytes(source), self.bytes(target), size) {
             self.begin(copies.position, source, target);
         }
+    }
+
+    fn percent_of_mean(&self, percent: u64) -> u64 {
+        self.mean_bytes * percent / 100
+    }
+
+    /// Whether a file should move between disks that hold `from` and `to` bytes. The rule is the same
+    /// if the copy is there already, since each relisting is a commit.
+    fn evens_out(&self, from: u64, to: u64, size: u64) -> bool {
+        let margin = self.percent_of_mean(IMBALANCE_PERCENT);
+        let uneven = from > self.mean_bytes + margin || to + margin < self.mean_bytes;
+        uneven && to + (2 * size).max(self.percent_of_mean(DIFFERENCE_PERCENT)) <= from
     }
 
     fn source(&self, copies: &Copies) -> Option<DiskId> {

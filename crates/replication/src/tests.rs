@@ -1,5 +1,7 @@
 //! The keeper against make-believe disks, which do at once whatever it says.
 
+mod small_files;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use pivotwell_protocol::{
