@@ -361,7 +361,7 @@ fn parted() -> Error {
 fn of_strangers(own: &History) -> Error {
     let replicas = Vec::from_iter(BTreeSet::from_iter(own.set.workers())).join(", ");
     parted().with_hint(format!(
-        "None of the catalog's own replicas ({replicas}) is known to have followed the other history, \
+        "Too few of the catalog's own replicas ({replicas}) are known to have followed the other history, \
          which may be a backup's trial. If it is, stop its workers and restart the coordinators. If \
          not, start the catalog's replicas, or empty workers under their names, and try again."
     ))

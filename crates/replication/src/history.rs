@@ -4,9 +4,9 @@
 //! an administrator who accepts a catalog without it, or once it is [certain](History::outvotes) that
 //! it was never confirmed.
 
-use pivotwell_protocol::CommitId;
+use pivotwell_protocol::{CommitId, ReplicaStatus};
 
-use crate::{Epochs, ReplicaSet, has_leapt};
+use crate::{Epochs, Origin, ReplicaSet, has_leapt};
 
 /// The commits of a catalog or of a replica.
 #[derive(Clone, Debug, Default)]
@@ -24,10 +24,41 @@ pub struct Standing {
     pub has_moved: bool,
     /// A quorum of its own replicas has gone over to the other history.
     pub is_deserted: bool,
-    /// At least one has.
+    /// At least one has, with the disk that the catalog knows.
     pub has_a_deserter: bool,
-    /// None has, and one that is away or has a commit may still hold to the catalog's.
+    /// The replicas show that the other history may be a trial's, or those that are away still may.
     pub is_upheld: bool,
+}
+
+/// What the disk that has a worker's name can say of a history, with its last commit.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Witness {
+    Unheard,
+    Empty,
+    /// It has been put back from a copy, or renamed.
+    Suspect(CommitId),
+    /// The catalog does not list it under that name, so it is new or a trial's.
+    Stranger(CommitId),
+    Listed(CommitId),
+}
+
+impl Witness {
+    pub fn of(status: &ReplicaStatus, is_listed: bool) -> Self {
+        match status.last_commit {
+            None => Self::Empty,
+            Some(last) if status.is_suspect() => Self::Suspect(last),
+            Some(last) if is_listed => Self::Listed(last),
+            Some(last) => Self::Stranger(last),
+        }
+    }
+
+    /// As far as it can vouch for it.
+    fn last_commit(self) -> Option<CommitId> {
+        match self {
+            Self::Stranger(last) | Self::Listed(last) => Some(last),
+            _ => None,
+        }
+    }
 }
 
 impl History {
@@ -57,27 +88,88 @@ impl History {
             && !other.set.could_hide_a_commit(|worker| !follows(worker))
     }
 
-    /// How the catalog stands against this history.
+    /// The latest of the `heads` that this history had before it was forced, if the catalog lacks that.
+    /// A recovery goes there first. It may be where a trial began, and so all that the cluster has.
+    pub fn step_for(
+        &self,
+        catalog: &Self,
+        heads: impl Iterator<Item = CommitId>,
+    ) -> Option<CommitId> {
+        let steps = heads.filter(|it| self.is_followed(catalog, Some(*it)));
+        steps.filter(|it| self.was_forced_after(it.revision)).max()
+    }
+
+    /// How the catalog stands against the history that ends in that [step](Self::step_for), if it may take it.
+    pub fn standing_at(
+        &self,
+        step: &Self,
+        catalog: &Self,
+        origin: Origin,
+        witness: impl Fn(&str) -> Witness,
+    ) -> Option<Standing> {
+        let end = step.epochs.last_commit()?;
+        // A disk that has gone further has been there.
+        let so_far = |last| if self.is_followed(step, Some(last)) { end } else { last };
+        let standing = step.standing_of(catalog, origin, |worker| match witness(worker) {
+            Witness::Listed(last) => Witness::Listed(so_far(last)),
+            Witness::Stranger(last) => Witness::Stranger(so_far(last)),
+            other => other,
+        });
+        let takes_nothing = catalog.epochs.last_commit().is_none_or(|last| step.epochs.have(last));
+        (takes_nothing && step.may_replace(catalog, standing)).then_some(standing)
+    }
+
+    /// How the catalog stands against this history. Every trial of a backup has been forced.
     pub fn standing_of(
         &self,
         catalog: &Self,
-        has_moved: bool,
-        held: impl Fn(&str) -> Option<CommitId>,
-        is_empty: impl Fn(&str) -> bool,
+        origin: Origin,
+        witness: impl Fn(&str) -> Witness,
     ) -> Standing {
         // A commit from before its last acceptance may be one that a trial shares with the cluster.
-        let last = self.epochs.last_commit().map_or(0, |it| it.revision);
-        let held = |worker: &str| held(worker).filter(|it| !has_leapt(it.revision, last));
-        let (set, follows) = (&catalog.set, |worker: &str| self.is_followed(catalog, held(worker)));
-        let has_a_deserter = set.workers().any(follows);
-        let is_upheld = !has_a_deserter && !set.workers().all(is_empty);
-        Standing { has_moved, is_deserted: set.is_quorum(follows), has_a_deserter, is_upheld }
+        let is_late = |it: &CommitId| !has_leapt(it.revision, self.last_revision());
+        let is_its = |last: Option<CommitId>| self.is_followed(catalog, last.filter(is_late));
+        let follows = |it: &str| is_its(witness(it).last_commit());
+        let is_listed = |it: &str| matches!(witness(it), Witness::Listed(_));
+        let is_replaced = |it: &str| match witness(it) {
+            Witness::Suspect(last) | Witness::Stranger(last) => is_its(Some(last)),
+            other => other == Witness::Empty,
+        };
+        let is_awaited = |it: &str| witness(it) == Witness::Unheard && self.set.contains(it);
+        let may_have_voted = |it: &str| {
+            witness(it).last_commit().is_none_or(|last| !self.was_forced_after(last.revision))
+        };
+        let set = &catalog.set;
+        let has_a_deserter = set.workers().any(|it| is_listed(it) && follows(it));
+        let is_of_strangers = !has_a_deserter
+            && match self.was_accepted_since(catalog) {
+                true => origin != Origin::Copy || !set.workers().all(is_replaced),
+                false => {
+                    self.was_forced_after(catalog.last_revision())
+                        && !set.could_hide_a_commit(|it| !is_listed(it) && !is_awaited(it))
+                }
+            };
+        let is_unconfirmed = self.was_forced_after(catalog.last_revision())
+            && !self.set.could_hide_a_commit(may_have_voted);
+        Standing {
+            has_moved: origin != Origin::Same,
+            is_deserted: set.is_quorum(follows) && (has_a_deserter || set.members.is_empty()),
+            has_a_deserter,
+            is_upheld: is_of_strangers || is_unconfirmed,
+        }
+    }
+
+    fn last_revision(&self) -> u64 {
+        self.epochs.last_commit().map_or(0, |it| it.revision)
+    }
+
+    /// Whether it was forced after that revision, and has a commit from then on.
+    fn was_forced_after(&self, revision: u64) -> bool {
+        (revision + 1..=self.last_revision()).contains(&self.forced_at)
     }
 
     fn was_accepted_since(&self, catalog: &Self) -> bool {
-        let [then, now] =
-            [catalog, self].map(|it| it.epochs.last_commit().map_or(0, |it| it.revision));
-        has_leapt(then, now)
+        has_leapt(catalog.last_revision(), self.last_revision())
     }
 
     /// If only strangers have this history, it may be the trial of a backup, beside which the cluster
@@ -98,7 +190,7 @@ impl History {
         let Standing { has_moved, is_deserted, is_upheld, .. } = standing;
         let Some(last) = catalog.epochs.last_commit() else { return true };
         match self.epochs.have(last) {
-            true => !self.was_accepted_since(catalog) || has_moved && !is_upheld || is_deserted,
+            true => !is_upheld && (has_moved || !self.was_accepted_since(catalog)) || is_deserted,
             false => self.covers(catalog) && has_moved && is_deserted,
         }
     }
@@ -118,6 +210,7 @@ impl History {
 mod tests {
     use pivotwell_protocol::EpochId;
 
+    use super::Witness::*;
     use super::*;
     use crate::{Epoch, LEAP, Replica};
 
@@ -158,20 +251,79 @@ mod tests {
         }
     }
 
+    /// The witnesses are those of a, b and c.
+    fn replaces(
+        other: &History,
+        catalog: &History,
+        origin: Origin,
+        witnesses: [Witness; 3],
+    ) -> bool {
+        let witness = |worker: &str| "abc".find(worker).map_or(Unheard, |at| witnesses[at]);
+        other.may_replace(catalog, other.standing_of(catalog, origin, witness))
+    }
+
+    fn on_one_worker(worker: &str, mut history: History) -> History {
+        history.set.members = vec![Replica { worker: worker.into(), zone: None }];
+        history
+    }
+
     #[test]
     fn ops36_an_acceptance_by_strangers_replaces_a_copy_only_if_its_replicas_are_empty() {
-        let (catalog, trial) = (history(&[(1, 5, 0)]), history(&[(1, 9, 0), (2, LEAP, 0)]));
-        for (held, are_empty, expected) in [
-            (catalog.epochs.last_commit(), false, false),
-            (history(&[(1, 9, 0)]).epochs.last_commit(), false, false),
-            (None, false, false),
-            (None, true, true),
-            (trial.epochs.last_commit(), false, true),
+        let catalog = history(&[(1, 5, 0)]);
+        let trial = on_one_worker("x", history(&[(1, 9, 0), (2, LEAP, 0)]));
+        let last = |it: &History| Listed(it.epochs.last_commit().unwrap());
+        for (witnesses, expected) in [
+            ([last(&catalog), Unheard, Unheard], false),
+            ([last(&history(&[(1, 9, 0)])), Unheard, Unheard], false),
+            ([Unheard; 3], false),
+            ([Empty; 3], true),
+            ([last(&trial), Unheard, Unheard], true),
         ] {
-            let standing =
-                trial.standing_of(&catalog, true, |it| held.filter(|_| it == "a"), |_| are_empty);
-            assert_eq!(trial.may_replace(&catalog, standing), expected);
+            assert_eq!(replaces(&trial, &catalog, Origin::Copy, witnesses), expected);
         }
+    }
+
+    #[test]
+    fn ops40_a_disk_with_a_replicas_name_does_not_speak_for_that_replica() {
+        let catalog = history(&[(1, 5, 0)]);
+        let trial = on_one_worker("a", history(&[(1, 5, 0), (2, LEAP, 0)]));
+        let [own, tried] = [&catalog, &trial].map(|it| it.epochs.last_commit().unwrap());
+        for (origin, witnesses, expected) in [
+            (Origin::Copy, [Stranger(tried), Listed(own), Listed(own)], false),
+            (Origin::Copy, [Stranger(tried), Stranger(tried), Listed(own)], false),
+            (Origin::Copy, [Stranger(tried), Unheard, Unheard], false),
+            (Origin::Copy, [Stranger(tried), Stranger(own), Suspect(own)], false),
+            (Origin::Copy, [Suspect(tried); 3], true),
+            (Origin::Standby, [Stranger(tried); 3], false),
+            (Origin::Copy, [Stranger(tried), Empty, Empty], true),
+            (Origin::Standby, [Listed(tried), Listed(own), Listed(own)], true),
+        ] {
+            assert_eq!(replaces(&trial, &catalog, origin, witnesses), expected, "{witnesses:?}");
+        }
+    }
+
+    #[test]
+    fn ops41_a_history_that_copies_have_proven_needs_the_replicas_themselves() {
+        let catalog = history(&[(1, 5, 0)]);
+        let trial = History { forced_at: 7, ..history(&[(1, 5, 0), (2, 9, 0)]) };
+        let [own, tried] = [&catalog, &trial].map(|it| it.epochs.last_commit().unwrap());
+        for (witnesses, expected) in [
+            ([Listed(own); 3], false),
+            ([Listed(tried), Listed(own), Stranger(own)], false),
+            ([Suspect(tried), Unheard, Unheard], false),
+            ([Listed(tried), Listed(own), Unheard], true),
+            ([Suspect(tried); 3], true),
+        ] {
+            assert_eq!(
+                replaces(&trial, &catalog, Origin::Copy, witnesses),
+                expected,
+                "{witnesses:?}"
+            );
+        }
+        let moved = on_one_worker("x", trial.clone());
+        assert!(!replaces(&moved, &catalog, Origin::Same, [Listed(own); 3]));
+        assert!(replaces(&moved, &catalog, Origin::Copy, [Unheard; 3]));
+        assert_eq!(trial.step_for(&history(&[(1, 3, 0)]), [own, tried].into_iter()), Some(own));
     }
 
     #[test]

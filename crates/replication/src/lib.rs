@@ -24,7 +24,7 @@ mod seen_commits;
 mod tests;
 
 pub use epochs::{Activity, Epoch, Epochs, Fate, LEAP, has_leapt};
-pub use history::{History, Standing};
+pub use history::{History, Standing, Witness};
 pub use merging::{last_to_merge, to_merge};
 pub use proof::{Evidence, LocalRecord, Origin, Report, Verdict, judge, renews};
 pub use replica_set::{Availability, Candidate, MOST_REPLICAS, Replica, ReplicaSet};

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use itertools::Itertools;
-use pivotwell_catalog::ReplicaContents;
+use pivotwell_catalog::{Manifests, ReplicaContents};
 use pivotwell_protocol::{CommitId, Error, FileRequest, Holder, Result, SqlState};
-use pivotwell_replication::{History, Verdict};
+use pivotwell_replication::{History, Verdict, Witness};
 
 use super::disk_registry::{DiskRegistry, Member};
 use super::{FOR_A_QUORUM, Storage};
@@ -22,6 +22,13 @@ impl DiskRegistry {
     /// As far as the worker's disk can vouch for it.
     pub fn last_commit_of(&self, worker: &str) -> Option<CommitId> {
         self.disk_of(worker).filter(|it| !it.replica.is_suspect())?.replica.last_commit
+    }
+
+    fn witness(&self, worker: &str, known: &Manifests) -> Witness {
+        self.disk_of(worker).filter(|it| it.is_heard()).map_or(Witness::Unheard, |member| {
+            let listed = known.disks.get(&member.holder.disk);
+            Witness::of(&member.replica, listed.is_some_and(|it| it.holder.name == worker))
+        })
     }
 }
 
@@ -101,15 +108,21 @@ impl Storage {
             [only] => only,
             _ => return Err(replicas_have_parted((0..all.len()).map(holders))),
         };
-        let has_moved = self.blocking(|it| it.0.catalog.has_moved()).await?;
-        let is_empty = |worker: &str| {
-            let disk_registry = self.0.disk_registry.borrow();
-            let disk = disk_registry.disk_of(worker);
-            disk.is_some_and(|it| it.is_heard() && it.replica.last_commit.is_none())
+        let (workers, mut replica) = (holders(at), found.swap_remove(at));
+        let step = replica.history.step_for(&own, heads.iter().map(|it| it.0));
+        let step = match heads.iter().find(|it| Some(it.0) == step) {
+            Some((_, holder)) => self.read_replica(holder).await.ok(),
+            None => None,
         };
-        let (standing, workers) =
-            (all[at].standing_of(&own, has_moved, held, is_empty), holders(at));
-        let replica = found.swap_remove(at);
+        let reading = self.blocking(|it| Ok((it.0.catalog.origin()?, it.0.catalog.manifests()?)));
+        let (origin, known) = reading.await?;
+        let witness = |worker: &str| self.0.disk_registry.borrow().witness(worker, &known);
+        let mut standing = replica.history.standing_of(&own, origin, witness);
+        if let Some(step) = step
+            && let Some(there) = replica.history.standing_at(&step.history, &own, origin, witness)
+        {
+            (replica, standing) = (step, there);
+        }
         let recovering = self.blocking(move |it| it.0.catalog.recover(&replica, standing));
         let has_changed =
             recovering.await.map_err(|it| it.with_detail(format!("It is on {workers}.")))?;

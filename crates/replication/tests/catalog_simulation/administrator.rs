@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use pivotwell_protocol::EpochId;
-use pivotwell_replication::{Epoch, History, LEAP, ReplicaSet, has_leapt};
+use pivotwell_replication::{Epoch, History, LEAP, ReplicaSet, Witness, has_leapt};
 use rand::RngExt;
 
 use crate::world::{Catalog, Disk, Outcome, Violation, World};
@@ -25,7 +25,7 @@ impl World {
     /// `ALTER SYSTEM RECOVER CATALOG`.
     pub fn recover(&mut self, at: usize) -> Outcome {
         (0..self.workers.len()).for_each(|worker| self.hear(at, worker));
-        if self.refresh(at)
+        while self.refresh(at)
             && let Some((replica, set)) = self.replica_to_recover_from(at)
         {
             let mut taken =
@@ -69,12 +69,17 @@ impl World {
         let all = Vec::from_iter(replicas.iter().map(|it| it.history()));
         let held = |worker: &str| self.last_commit_of(at, worker);
         let [only] = History::foremost(&Vec::from_iter(&all), held)[..] else { return None };
-        let is_empty = |worker: &str| {
+        let step = all[only].step_for(&own, all.iter().filter_map(|it| it.epochs.last_commit()));
+        let step = all.iter().position(|it| it.epochs.last_commit() == step);
+        let witness = |worker: &str| {
             let heard = self.coordinators[at].heard.get(&self.number_of(worker));
-            heard.is_some_and(|(_, status)| status.last_commit.is_none())
+            heard.map_or(Witness::Unheard, |(_, status)| Witness::of(status, true))
         };
-        let standing =
-            all[only].standing_of(&own, self.database.home != self.identity, held, is_empty);
+        let (only, standing) = step
+            .and_then(|it| {
+                Some((it, all[only].standing_at(&all[it], &own, self.origin(), witness)?))
+            })
+            .unwrap_or((only, all[only].standing_of(&own, self.origin(), witness)));
         let may_replace = all[only].may_replace(&own, standing)
             || !self.rules.gives_up_by_id
                 && has_leapt(self.database.revision, replicas[only].revision);

@@ -372,6 +372,14 @@ impl World {
         }
     }
 
+    pub fn origin(&self) -> Origin {
+        match self.database.home {
+            home if home == self.identity => Origin::Same,
+            home if home.copy == self.identity.copy => Origin::Standby,
+            _ => Origin::Copy,
+        }
+    }
+
     /// With whether it would be current if the disks that are ahead were empty, and whether it is doubtful.
     fn verdict(
         &self,
@@ -396,11 +404,9 @@ impl World {
                 Some(_) => LocalRecord::Intact,
                 None => LocalRecord::Lost,
             },
-            origin: match catalog.home {
-                home if home == self.identity => Origin::Same,
-                home if home.copy == self.identity.copy => Origin::Standby,
-                _ if !self.rules.doubts_the_absent => Origin::Standby,
-                _ => Origin::Copy,
+            origin: match self.origin() {
+                Origin::Copy if !self.rules.doubts_the_absent => Origin::Standby,
+                origin => origin,
             },
             has_commits: catalog.epochs.last_commit().is_some(),
         };

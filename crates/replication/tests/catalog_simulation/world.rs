@@ -361,24 +361,36 @@ impl World {
             return Err(Violation::LostChange);
         }
         self.restore_a_backup();
+        let restored = self.database.revision;
         (0..self.coordinators.len()).for_each(|at| self.restart_coordinator(at, true));
-        // Only an administrator can choose between two histories, or go on without a replica.
-        let is_up = |worker| self.workers[self.number_of(worker)].is_up;
-        let is_one_history = best.is_some_and(|best| {
+        let is_one_history = best.as_ref().is_some_and(|best| {
             self.database.epochs.last_commit().is_none_or(|it| best.epochs.have(it))
-                && best.forced_at == self.database.forced_at
-                && self.sets.iter().flat_map(ReplicaSet::workers).all(is_up)
                 && self
                     .workers
                     .iter()
                     .all(|it| best.epochs.first_unknown(&it.disk.status()).is_none())
         });
         self.recover(0)?;
+        // Only an administrator can choose between two histories, go on without a replica, or tell
+        // from a trial a history that was forced without them. In the last two, that must cost no change.
+        let is_up = |worker| self.workers[self.number_of(worker)].is_up;
+        let taken = self.database.epochs.last_commit().map_or(0, |it| it.revision);
+        let may_be_a_trial = best.is_some_and(|it| {
+            let forced_at = it.history().forced_at;
+            has_leapt(restored, it.revision) && it.set != self.database.set
+                || taken < forced_at
+                    && it.epochs.last_commit().is_some_and(|it| forced_at <= it.revision)
+        });
+        let needs_only_a_word = (may_be_a_trial || !self.database.set.workers().all(is_up))
+            && self.confirmed.iter().all(|id| self.database.changes.contains_key(id));
         match self.coordinators[0].is_proven {
             true => self.note("ended with a proof", ()),
             // The set may also have shrunk to disks that were damaged before.
             false if self.is_reckless || !self.may_damage(&[]) => {
                 self.note("ended with a refusal, after too much damage", ())
+            }
+            false if is_one_history && needs_only_a_word => {
+                self.note("ended with every change, and no proof", ())
             }
             false if is_one_history => {
                 self.note("stuck", Vec::from_iter(self.workers.iter().map(|it| it.disk.status())));
