@@ -13,6 +13,7 @@ from harness import paths
 from harness.cluster import wait_until
 from harness.postgres import Postgres
 from harness.preload import preloading
+from tests.bugs import test_recovery
 from tests.bugs.test_catalog import pivotwell
 
 #: With `STALL` set, a process stops before it renames. Otherwise it syncs no folder after that.
@@ -117,3 +118,10 @@ def test_ops35_a_backup_that_only_one_has_overtaken_succeeds(tmp_path, postgres)
         assert pivotwell(*backup, tmp_path / "hourly.db")
         slow.send_signal(signal.SIGCONT)
         assert (slow.wait(), (tmp_path / "daily.db").exists()) == (0, True)
+
+
+def test_ops49_a_timers_lock_file_does_not_make_a_backup_a_catalog(tmp_path):
+    with test_recovery.started(tmp_path, workers=1) as cluster:
+        first = test_recovery.back_up(cluster, "nightly").read_bytes()
+        (tmp_path / "nightly.db.lock").touch()
+        assert test_recovery.back_up(cluster, "nightly").read_bytes() != first

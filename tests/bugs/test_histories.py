@@ -69,8 +69,8 @@ def start_with(cluster: Cluster, workers: list[Node], empty_disk: bool = True) -
     await_workers(cluster, len(workers))
 
 
-def copy_of(backup: Path, folder: Path) -> Cluster:
-    trial = started(folder, workers=1, catalog="sqlite")
+def copy_of(backup: Path, folder: Path, workers: int = 1) -> Cluster:
+    trial = started(folder, workers=workers, catalog="sqlite")
     trial.folder.mkdir(parents=True)
     command = [paths.PROGRAM, "restore", "--catalog", trial.catalog, "--from", backup]
     subprocess.run(command, check=True)
@@ -294,11 +294,12 @@ def roll_back_behind_a_coordinator(cluster: Cluster, folder: Path) -> Path:
     await_replicas(cluster, cluster.workers)
     backup = back_up(cluster)
     kill_all(cluster)
-    snapshot(cluster, folder / "old.db")
     for worker in rolled_back:
         shutil.copytree(worker.dir.rename(folder / worker.name), worker.dir)
     with_flags(cluster.coordinator, dir=folder / "second")
     start_with(cluster, cluster.workers, empty_disk=False)
+    run(cluster, "CREATE VIEW shared AS SELECT 1")
+    snapshot(cluster, folder / "old.db")
     run(cluster, "INSERT INTO t VALUES (2)")
     rolled_back[0].kill()
     run(cluster, "CREATE VIEW v AS SELECT 1")
@@ -321,7 +322,7 @@ def test_n3_nor_does_it_beside_a_coordinator_that_missed_the_commit(tmp_path):
 
 
 def test_n3_the_same_start_without_a_rollback_must_answer(tmp_path):
-    """The nodes that run have the same disks as in the test above."""
+    """To the nodes that run, the rollback above looks like this."""
     with started(tmp_path, workers=3, catalog="sqlite") as cluster:
         run(cluster, "CREATE TABLE t WITH (copies = 3) AS SELECT 1 AS n")
         await_replicas(cluster, cluster.workers)
@@ -621,6 +622,23 @@ def test_ops34_a_backup_of_a_stale_catalog_replaces_no_other(tmp_path, catalog):
         assert backup.read_bytes() == good
         assert run(cluster, RECOVER) == []
         assert back_up(cluster).read_bytes() != good
+
+
+@pytest.mark.parametrize("how", ["restored", "in place"])
+def test_ops42_nor_does_that_of_an_old_catalog_which_no_coordinator_has_judged(tmp_path, how):
+    with started(tmp_path, catalog="sqlite") as cluster:
+        old = back_up(cluster, "sunday")
+        snapshot(cluster, tmp_path / "old.db")
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        good = (backup := back_up(cluster)).read_bytes()
+        if how == "restored":
+            replace_catalog(cluster, old)
+        else:
+            cluster.stop()
+            roll_back_in_place(cluster, tmp_path / "old.db")
+        with pytest.raises(subprocess.CalledProcessError):
+            back_up(cluster)
+        assert backup.read_bytes() == good
 
 
 @pytest.mark.parametrize("case", ["a failover", "a restore", "a trial on a copied folder"])

@@ -14,14 +14,14 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use pivotwell_protocol::{Error, Result, SqlState};
-use pivotwell_replication::Origin;
+use pivotwell_replication::{LocalRecord, Origin};
 use ring::digest;
 
 use crate::database::{address, log, log_chain, postgres, sqlite};
 use crate::history::forget_running_queries;
 use crate::home::{origin_of, uproot, was_found_stale};
 use crate::late_commits::{is_confirmed, request};
-use crate::manifests::{REVISION, begin_backup, check_kept, end_backup, last_backup};
+use crate::manifests::{REVISION, begin_backup, check_kept, end_backup, last_backup, read_epochs};
 use crate::ownership::LEASE;
 use crate::replica_keys::{BACKUPS_LACK_KEY, make_key};
 use crate::{Catalog, Database, Durability, Row, Transaction, Value, migrations, values};
@@ -121,12 +121,15 @@ fn await_replicas(catalog: &Database, revision: u64) -> bool {
 
 /// A stale catalog may name files that are gone, so its backup must not take a good one's place.
 fn check_not_stale(catalog: &Database, to: &Path) -> Result<()> {
-    let may_be_stale = match origin_of(catalog)? {
-        Origin::Same => catalog.read(was_found_stale)?,
+    let awaits_a_proof = match origin_of(catalog)? {
+        Origin::Same => false,
         Origin::Standby => true,
         Origin::Copy => catalog.read(running_coordinator)?.is_some(),
     };
-    if !(may_be_stale && to.exists()) {
+    let earlier_backup = sqlite::last_commit_of(to);
+    let (is_stale, epochs) = catalog.read(|db| Ok((was_found_stale(db)?, read_epochs(db)?)))?;
+    let is_behind = earlier_backup.is_some_and(|last| LocalRecord::is_ahead(last, &epochs));
+    if !((awaits_a_proof || is_stale || is_behind) && to.exists()) {
         return Ok(());
     }
     let message = format!("the catalog may be stale, so {} is left as it is", to.display());
@@ -248,6 +251,10 @@ fn copy_file(from: &Path, to: &Path) -> Result<()> {
     Err(Error::new(SqlState::DATA_CORRUPTED, message).with_hint(
         "It may be damaged. A catalog that was not stopped cleanly needs its -wal file beside it.",
     ))
+}
+
+pub(crate) fn has_seal(path: &Path) -> bool {
+    path.metadata().is_ok_and(|it| it.len() % PAGE_BYTES == digest::SHA256_OUTPUT_LEN as u64)
 }
 
 /// SQLite has no checksums, and reads the missing end of a page as zeros. So a backup ends in a seal:

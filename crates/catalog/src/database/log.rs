@@ -125,9 +125,12 @@ pub fn may_have_log(path: &Path) -> bool {
 
 /// Whether `path` is a catalog that has been opened, or a file beside one. A backup is neither.
 pub fn belongs_to_a_catalog(path: &Path) -> bool {
+    // Whoever makes it may keep a lock file of their own beside it.
+    let is_backup = |it: &Path| crate::backup::has_seal(it) && !may_have_log(it);
     let is_catalog = |it: &Path| {
         let locks = [it, &real_path(it)].map(|name| with_suffix(name, LOCK));
-        has_commits_in_log(it) || it.exists() && locks.iter().any(|lock| lock.exists())
+        has_commits_in_log(it)
+            || it.exists() && locks.iter().any(|lock| lock.exists()) && !is_backup(it)
     };
     [path, &real_path(path)].iter().any(|name| {
         let name = name.to_string_lossy();

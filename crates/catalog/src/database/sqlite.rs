@@ -10,7 +10,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::{CommitId, EpochId, Error, Result, SqlState};
 use rusqlite::types::{Assign, ValueRef};
 use rusqlite::{ErrorCode, OpenFlags, params_from_iter};
 
@@ -134,6 +134,15 @@ pub fn cluster_of(path: &Path) -> Result<Option<String>> {
     rusqlite::Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)
         .and_then(|it| it.query_row("SELECT max(id) FROM cluster", [], |row| row.get(0)))
         .map_err(|error| failed(path, &error))
+}
+
+/// `None` also if the file is no catalog.
+pub fn last_commit_of(path: &Path) -> Option<CommitId> {
+    let file =
+        rusqlite::Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY).ok()?;
+    let sql = "SELECT committed, id FROM epochs ORDER BY committed DESC LIMIT 1";
+    let (revision, epoch): (i64, i64) = file.query_row(sql, [], |row| row.try_into()).ok()?;
+    Some(CommitId { revision: revision as u64, epoch: EpochId(epoch as u64) })
 }
 
 impl Backend for DatabaseFile {
