@@ -324,6 +324,19 @@ def test_s40_an_earlier_view_keeps_columns_that_are_now_named_otherwise(tmp_path
             assert as_user(cluster, "root", f"SELECT n FROM v{at}") == [(1,)]
 
 
+@pytest.mark.parametrize("is_marked", [True, False])
+def test_ops43_a_start_lowers_no_name_in_a_view_of_the_system_catalog(tmp_path, is_marked):
+    """Without its mark, the view is as `3936fd77` stored it."""
+    sql = "CREATE VIEW v AS SELECT Ö FROM (SELECT 1 AS Ö, 2 AS ö FROM pg_type LIMIT 1) x"
+    with started(tmp_path, workers=1) as cluster:
+        as_user(cluster, "root", sql)
+        cluster.stop()
+        if not is_marked:
+            in_catalog(cluster, "UPDATE views SET query = replace(query, '/* dialect 2 */ ', '')")
+        cluster.start()
+        assert as_user(cluster, "root", "SELECT * FROM v") == [(1,)]
+
+
 def test_s40_an_earlier_default_that_is_now_refused_locks_nobody_out(tmp_path):
     with earlier(tmp_path, "sqlite") as cluster:
         cluster.start()
