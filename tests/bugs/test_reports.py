@@ -34,6 +34,18 @@ def test_big3_a_worker_that_cannot_be_called_has_no_failed_disk(tmp_path):
         assert "a disk has failed" not in cluster.log_of(cluster.coordinator)
 
 
+def test_ops44_a_coordinator_that_can_call_no_worker_is_not_ready(tmp_path):
+    network.require()
+    with namespaces.private(), small_cluster(tmp_path) as cluster:
+        address, (one, other) = cluster.addresses["http"], cluster.workers
+        with network.port_closed(one), network.port_closed(other):
+            await_states(cluster, "silent", "silent")
+            shown = ask(address, "/api/overview").json
+            assert (shown["workers_active"], shown["workers_silent"]) == (0, 2)
+            assert ask(address, "/ready").status == 503
+        wait_until(lambda: ask(address, "/ready").status == 200, "it to be ready")
+
+
 def test_ops8_a_coordinator_with_a_stale_catalog_is_not_ready(tmp_path):
     with small_cluster(tmp_path, workers=3) as cluster:
         backup = back_up(cluster)

@@ -47,7 +47,7 @@ pub async fn ready(State(site): State<Site>) -> Reply<Verdict> {
 
 fn examine(site: &Site, further: impl FnOnce(usize) -> Option<&'static str>) -> Verdict {
     let stuck = site.engine.driver.lag(STUCK_AFTER) >= STUCK_AFTER;
-    let workers = (!stuck).then(|| workers_in(site, WorkerState::Active));
+    let workers = (!stuck).then(|| count_workers(site)[0]);
     let trouble = workers.map_or(Some("the scheduler is stuck"), further);
     let code = if trouble.is_some() { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
     let status = trouble.unwrap_or("ok");
@@ -75,10 +75,8 @@ pub async fn overview(
     State(site): State<Site>,
     UnprovenVisitor(identity): UnprovenVisitor,
 ) -> Reply<Json<Value>> {
-    let counting = site.blocking(|site| {
-        let counts = [WorkerState::Active, WorkerState::Silent].map(|it| workers_in(site, it));
-        Ok((counts, site.engine.storage.lost_workers()))
-    });
+    let counting =
+        site.blocking(|site| Ok((count_workers(site), site.engine.storage.lost_workers())));
     let ([active, silent], lost) = counting.await?;
     Ok(Json(json!({
         "account": identity.account.map(|it| it.to_string()).unwrap_or_default(),
@@ -92,7 +90,12 @@ pub async fn overview(
     })))
 }
 
-fn workers_in(site: &Site, state: WorkerState) -> usize {
-    let (workers, storage) = (site.engine.driver.workers(), &site.engine.storage);
-    workers.iter().filter(|it| it.state == state && storage.has_heard_of(it.disk)).count()
+/// Those that take work, whatever their disks' state, and those that cannot be reached.
+fn count_workers(site: &Site) -> [usize; 2] {
+    use WorkerState::{Active, Ahead, CutOff, DiskFailed, Retired, Retiring, Silent};
+    let storage = &site.engine.storage;
+    let mut workers = storage.workers();
+    workers.retain(|it| storage.has_heard_of(it.disk));
+    [&[Active, Ahead, DiskFailed, Retiring, Retired][..], &[Silent, CutOff]]
+        .map(|states| workers.iter().filter(|it| states.contains(&it.state)).count())
 }
