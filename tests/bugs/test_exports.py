@@ -1,5 +1,7 @@
 """Neither a late request, nor a process that wakes or dies, harms an export."""
 
+import contextlib
+import http.client
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -8,8 +10,10 @@ import pytest
 
 from harness import s3
 from harness.cluster import Cluster, wait_until
+from harness.preload import preloading
+from tests.bugs.test_clocks import WRONG_CLOCK
 from tests.bugs.test_files import store, write
-from tests.bugs.test_recovery import await_workers, started
+from tests.bugs.test_recovery import RECOVER, await_workers, back_up, lose_catalog, started
 from tests.bugs.test_storage import SLOW_ROWS, error_of, run
 
 __all__ = ["store"]
@@ -221,3 +225,64 @@ def test_ops27_a_store_that_stops_taking_writes_does_not_bar_the_folder(
         assert error.sqlstate != "08007" and list(store.objects(url)) == []
     run(cluster, f"COPY s TO '{url}'")
     assert count_in(cluster, url) == 2_400_000
+
+
+@pytest.mark.parametrize("fault", ["a 504", "a reset"])
+def test_ops47_a_delete_that_failed_at_once_takes_no_part_of_the_retry(
+    cluster, store, monkeypatch, fault
+):
+    """A gateway gives one delete up, and passes it on later."""
+    url, held, relay = f"s3://lake/{uuid.uuid4().hex}/", [], s3._Proxy._relay
+
+    def gateway(self, body: bytes, weather) -> None:
+        if held or not self.path.endswith("?delete") or b"/part-00000" not in body:
+            return relay(self, body, weather)
+        held.append((self.command, self.path, body, dict(self.headers)))
+        self.close_connection = True
+        if fault != "a reset":
+            self.reply(504, b"")
+
+    monkeypatch.setattr(s3._Proxy, "_relay", gateway)
+    with store.under(lambda it: "throttle" if it.path.endswith("/part-00001.parquet") else None):
+        assert error_of(cluster, f"COPY s TO '{url}'").sqlstate == "58030"
+    assert held
+    run(cluster, f"COPY s TO '{url}'")
+    assert count_in(cluster, url) == 2_400_000
+    with contextlib.closing(http.client.HTTPConnection(*store.moto.get_host_and_port())) as bucket:
+        bucket.request(*held[0])
+        assert bucket.getresponse().status == 200
+    assert count_in(cluster, url) == 2_400_000, list(store.objects(url))
+
+
+DIE_AT_SUCCESS = r"""
+#include <fcntl.h>
+#include <signal.h>
+int rename(const char *from, const char *to) {
+    if (strstr(to, "/_SUCCESS") && unlink(getenv("DIE")) == 0) raise(SIGKILL);
+    return renameat(AT_FDCWD, from, AT_FDCWD, to);
+}
+"""
+
+
+@pytest.mark.parametrize("back", ["after 11 minutes", "after a restore"])
+def test_ops48_a_forgotten_coordinators_export_is_cleared(tmp_path, back):
+    """The minutes pass by the coordinator's clock."""
+    (source := tmp_path / "die.c").write_text(WRONG_CLOCK + DIE_AT_SUCCESS)
+    (order := tmp_path / "die").touch()
+    environment = preloading(source, tmp_path) | {"CLOCKS": str(tmp_path), "DIE": str(order)}
+    with started(tmp_path, catalog="sqlite", environment=environment) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        backup, export = back_up(cluster), f"COPY t TO '{tmp_path}/out/'"
+        for _ in range(2):
+            cluster.stop()
+            cluster.start()
+        assert error_of(cluster, export)
+        if back == "after a restore":
+            lose_catalog(cluster, backup)
+            run(cluster, RECOVER)
+        else:
+            (tmp_path / cluster.coordinator.dir.name).write_text("660")
+            cluster.restart(cluster.coordinator)
+            await_workers(cluster, 2)
+        run(cluster, export)
+        assert {it.name[:5] for it in (tmp_path / "out").iterdir()} == {"_SUCC", "part-"}

@@ -23,6 +23,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use pivotwell_protocol::{Error, Failure, File, SqlState};
 
+pub use self::answers::unsettled_deletes;
 pub use self::bucket::{Buckets, Object, is_in_bucket};
 pub use self::drafts::{LocalDraft, Upload, outcome_unknown};
 pub use self::empty_parts::stored_key;

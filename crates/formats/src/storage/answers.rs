@@ -9,6 +9,7 @@
 //! A listing ends only where the store says that it does, or at a page with nothing on it.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
@@ -30,6 +31,14 @@ use super::empty_parts;
 const OWN_TOKEN: &str = "pivotwell-after-";
 /// A folder's name with this after it is above every key in that folder.
 const LAST_CHARACTER: char = char::MAX;
+
+static UNSETTLED_DELETES: AtomicU64 = AtomicU64::new(0);
+
+/// How many tries of this process to delete have ended with neither a success nor a refusal. Each may yet
+/// be carried out, whatever came of its repetition.
+pub fn unsettled_deletes() -> u64 {
+    UNSETTLED_DELETES.load(SeqCst)
+}
 
 /// The key after which a listing goes on, if `token` is none of the store's.
 pub fn key_in(token: &str) -> Option<String> {
@@ -57,6 +66,18 @@ impl HttpService for Checking {
             unfilled.map_err(|cause| HttpError::new(HttpErrorKind::Request, cause))?;
         }
         let Some(asked) = Asked::by(&request) else { return self.0.execute(request).await };
+        let answer = self.ask(&asked, request).await;
+        let is_settled =
+            answer.as_ref().is_ok_and(|it| !it.status().is_server_error() && it.status() != 408);
+        if matches!(asked, Asked::Deletion) && !is_settled {
+            UNSETTLED_DELETES.fetch_add(1, SeqCst);
+        }
+        answer
+    }
+}
+
+impl Checking {
+    async fn ask(&self, asked: &Asked, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let again = |cause| HttpError::new(HttpErrorKind::Request, cause);
         let answer = self.0.execute(request).await.map_err(again)?;
         if !answer.status().is_success() {

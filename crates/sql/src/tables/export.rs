@@ -23,7 +23,6 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -32,7 +31,7 @@ use object_store::{ObjectMeta, ObjectStoreExt};
 use parking_lot::Mutex;
 use pivotwell_catalog::{Catalog, Roll};
 use pivotwell_dialect::to_error;
-use pivotwell_formats::storage::{LocalDraft, Object, Upload, outcome_unknown};
+use pivotwell_formats::storage::{LocalDraft, Object, Upload, outcome_unknown, unsettled_deletes};
 use pivotwell_formats::write::Draft;
 use pivotwell_protocol::{Error, File, QueryId, Result, SqlState, WrittenFile};
 
@@ -49,8 +48,6 @@ const BEGUN: &str = "begun";
 const PUBLISHING: &str = "publishing";
 const DELETING: &str = "deleting";
 const MOVES_AT_ONCE: usize = 32;
-/// Deletes that took so long may have been repeated after a timeout, with their first tries still under way.
-const SLOW_DELETES: Duration = Duration::from_secs(25);
 /// Where an export's numbers begin if a late delete could take `part-00000`. All have as many digits.
 const UNUSED_NUMBERS: Range<u64> = 100_000_000_000..900_000_000_000;
 
@@ -133,6 +130,8 @@ impl Owner {
             self.coordinator == finder.coordinator && !STAGED_HERE.lock().contains(&self.query);
         match coordinator {
             _ if self.cluster != finder.cluster => Fate::Running,
+            // The catalog forgets a coordinator that is long dead, and a restored one may never have known it.
+            None => Fate::Gone,
             Some(it) if it.gone => Fate::Gone,
             Some(it) if it.is_alive() && is_unfinished => Fate::Running,
             _ if has_ended_here => Fate::Gone,
@@ -483,10 +482,11 @@ impl Staging {
             },
         };
         self.hides_parts = true;
+        let unsettled = unsettled_deletes();
         match self.call_off(may_have_succeeded).await {
-            Ok(began) => {
+            Ok(()) => {
                 self.hides_parts = self.remove_parts(&parts).await.is_err();
-                if began.elapsed() > SLOW_DELETES {
+                if matches!(self.folder, Outlet::Bucket(_)) && unsettled_deletes() != unsettled {
                     self.fears_late_deletes = true;
                     self.hides_parts |= self.outlet().child(DELETING).touch().await.is_err();
                 }
@@ -509,16 +509,15 @@ impl Staging {
         self.folder.sync().await
     }
 
-    /// Leaves the folder without `_SUCCESS`, and with no way to gain a part. Says when it began to delete.
+    /// Leaves the folder without `_SUCCESS`, and with no way to gain a part.
     /// It writes nothing, since the store may be full.
-    async fn call_off(&self, may_have_succeeded: bool) -> Result<Instant> {
+    async fn call_off(&self, may_have_succeeded: bool) -> Result<()> {
         self.check_claim().await?;
-        let began = Instant::now();
         self.outlet().remove_sources().await?;
         if may_have_succeeded {
             self.remove_parts(&[self.folder.child(SUCCESS)]).await?;
         }
-        Ok(began)
+        Ok(())
     }
 
     async fn bring_out(&self, file: &File, part: &Outlet) -> Result<()> {
