@@ -9,10 +9,12 @@ import pytest
 from harness import disks
 from harness.cluster import Cluster, Node, wait_until
 from harness.web import ask
+from tests.bugs import on_each_catalog
 from tests.bugs.faulty_disk import during, with_faulty_disks
-from tests.bugs.test_histories import add_worker, start_with
+from tests.bugs.test_histories import add_worker, await_state, start_with
 from tests.bugs.test_recovery import RECOVER, await_workers, back_up, replace_catalog, started
 from tests.bugs.test_storage import error_of, run, small_cluster
+from tests.bugs.test_upgrade import in_catalog
 from tests.test_catalog_quorum import await_replicas
 
 ONE_COPY = "CREATE TABLE t WITH (copies = 1) AS SELECT 1 AS n"
@@ -178,3 +180,37 @@ def test_ops39_a_replica_that_is_retired_after_a_restart_leaves_the_set(tmp_path
         replace_catalog(cluster, back_up(cluster))
         start_with(cluster, left)
         assert run(cluster, RECOVER) == []
+
+
+@on_each_catalog
+def test_ops45_a_name_stays_retired_whichever_folder_has_it(tmp_path, catalog):
+    with started(tmp_path, workers=4, catalog=catalog) as cluster:
+        *_, other, retired = cluster.workers
+        begin_to_retire(cluster, retired)
+        wait_for_state(cluster, retired, "retired")
+        retired.kill()
+        await_state(cluster, [add_worker(cluster, "fresh", retired.dir)], "retired")
+        wait_until(lambda: in_catalog(cluster, "SELECT 1 FROM disks WHERE name = 'fresh'"), "it")
+        await_state(
+            cluster, [empty := add_worker(cluster, retired.name, tmp_path / "e")], "retired"
+        )
+        for worker in empty, other:
+            worker.kill()
+        await_workers(cluster, 3)
+        await_state(cluster, [add_worker(cluster, retired.name, other.dir)], "retired")
+
+
+@on_each_catalog
+def test_ops50_a_forgotten_worker_can_be_retired_after_a_restart(tmp_path, catalog):
+    listed = "SELECT 1 FROM disks WHERE name = 'worker-3'"
+    with started(tmp_path, workers=4, catalog=catalog) as cluster:
+        *left, worker = cluster.workers
+        worker.kill()
+        await_replicas(cluster, left)
+        wait_until(lambda: not in_catalog(cluster, listed), "its disk to be forgotten")
+        cluster.restart(cluster.coordinator)
+        await_workers(cluster, 3)
+        assert error_of(cluster, "ALTER WORKER 'worker-4' RETIRE").sqlstate == "42704"
+        begin_to_retire(cluster, worker)
+        cluster.restart(worker)
+        await_state(cluster, [worker], "retired")

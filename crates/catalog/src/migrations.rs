@@ -42,6 +42,7 @@ const MIGRATIONS: &[(&str, &str)] = &[
     migration!("unsettled"),
     migration!("given-up-commits"),
     migration!("keyless-backups"),
+    migration!("former-workers"),
 ];
 
 /// Rises with every change of the layout.

@@ -17,6 +17,9 @@ use crate::{Catalog, Transaction, values};
 const ADD_DISK: &str = "INSERT INTO disks
     VALUES ($1, $2, $3, (SELECT coalesce(max(retiring), 0) FROM disks WHERE name = $2), $4)";
 
+/// Containers may take a new name at each start.
+const MOST_FORMER_WORKERS: u64 = 4096;
+
 /// Says that a write has seen all its copies, at some time after `revision`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Checked {
@@ -65,6 +68,31 @@ pub(crate) fn note_present(db: &Transaction, disks: &[Arc<Holder>], revision: u6
     .map(drop)
 }
 
+fn forget(db: &Transaction, disks: &[DiskId], revision: u64) -> Result<()> {
+    db.execute_each(
+        "INSERT INTO former_workers SELECT name, $2 FROM disks WHERE id = $1
+         ON CONFLICT (name) DO UPDATE SET forgotten = $2",
+        disks.iter().map(|disk| values![disk.0 as i64, revision]),
+    )?;
+    let sql = "DELETE FROM former_workers
+        WHERE name NOT IN (SELECT name FROM former_workers ORDER BY forgotten DESC LIMIT $1)";
+    db.execute(sql, &values![MOST_FORMER_WORKERS])?;
+    let disks = disks.iter().map(|disk| values![disk.0 as i64]);
+    db.execute_each("DELETE FROM disks WHERE id = $1", disks).map(drop)
+}
+
+/// Of every disk that the worker has had. If none is listed, a stand-in keeps the mark.
+fn mark_retiring(db: &Transaction, worker: &str, retiring: bool, revision: u64) -> Result<()> {
+    let sql = "UPDATE disks SET retiring = $1, changed = $2 WHERE name = $3";
+    let mark = || db.execute(sql, &values![retiring, revision, worker]);
+    if mark()? == 0 && retiring {
+        let (disk, name) = (DiskId(rand::random()), worker.to_owned());
+        note_present(db, &[Holder { disk, name, ..Holder::default() }.into()], revision)?;
+        mark()?;
+    }
+    Ok(())
+}
+
 impl Manifests {
     /// Also of a disk that has yet to be listed.
     pub fn is_retiring(&self, holder: &Holder) -> bool {
@@ -81,16 +109,32 @@ impl Manifests {
 }
 
 impl Catalog {
-    /// Records who has these disks now, and forgets the `gone` ones.
+    /// Records who has these disks now, and forgets the `gone` ones. A retirement stays with both the
+    /// disk and the name.
     pub fn note_disks(&self, seen: &[Arc<Holder>], gone: &[DiskId]) -> Result<()> {
         self.revise(|db, revision| {
+            let retired = "SELECT DISTINCT name FROM disks WHERE retiring <> 0";
+            let retired =
+                || db.map(retired, &[], |row| row.get::<String>(0)).map(BTreeSet::from_iter);
+            let before = retired()?;
             db.execute_each(
-                &format!("{ADD_DISK} ON CONFLICT (id) DO UPDATE SET name = $2, address = $3"),
+                &format!(
+                    "{ADD_DISK} ON CONFLICT (id) DO UPDATE
+                     SET name = $2, address = $3, retiring = disks.retiring | excluded.retiring"
+                ),
                 seen.iter().map(|it| values![it.disk.0 as i64, it.name, it.address, revision]),
             )?;
-            let gone = gone.iter().map(|disk| values![disk.0 as i64]);
-            db.execute_each("DELETE FROM disks WHERE id = $1", gone).map(drop)
+            for worker in before.difference(&retired()?) {
+                mark_retiring(db, worker, true, revision)?;
+            }
+            forget(db, gone, revision)
         })
+    }
+
+    /// Whether the worker has had a disk that is now forgotten.
+    pub fn is_former_worker(&self, name: &str) -> Result<bool> {
+        let sql = "SELECT count(*) FROM former_workers WHERE name = $1";
+        self.database().read(|db| Ok(db.value::<u64>(sql, &values![name])? > Some(0)))
     }
 
     /// Voids what writes have seen so far of these disks, and of any that their workers had before.
@@ -102,19 +146,10 @@ impl Catalog {
         })
     }
 
-    /// Of every disk that the worker has had. If all are forgotten, a stand-in keeps the mark.
     pub fn set_retiring(&self, worker: &str, retiring: bool, by: &Identity) -> Result<()> {
         self.commit_change(|db| {
             self.0.users.within(db)?.current(by)?.require_admin("retire or resume a worker")?;
-            let sql = "UPDATE disks SET retiring = $1, changed = $2 WHERE name = $3";
-            let revision = db.advance(REVISION, 1)?;
-            let mark = || db.execute(sql, &values![retiring, revision, worker]);
-            if mark()? == 0 && retiring {
-                let (disk, name) = (DiskId(rand::random()), worker.to_owned());
-                note_present(db, &[Holder { disk, name, ..Holder::default() }.into()], revision)?;
-                mark()?;
-            }
-            Ok(())
+            mark_retiring(db, worker, retiring, db.advance(REVISION, 1)?)
         })
     }
 }

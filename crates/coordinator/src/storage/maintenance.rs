@@ -173,6 +173,7 @@ impl Storage {
     fn check_is_worker(&self, name: &str) -> Result<()> {
         let is_known = self.0.catalog.manifests()?.disks.values().any(|it| it.holder.name == name)
             || self.0.catalog.replica_set()?.contains(name)
+            || self.0.catalog.is_former_worker(name)?
             || self.0.disk_registry.borrow().members.values().any(|it| it.holder.name == name);
         is_known.then_some(()).ok_or_else(|| {
             Error::new(SqlState::UNDEFINED_OBJECT, format!("there is no worker \"{name}\""))
