@@ -13,8 +13,8 @@ A failed export whose deletes were slow keeps its staging folder, with that mark
 
 The finder proposed ids in all names, and a list in `_SUCCESS`. That changes the documented names for everybody, and other programs would not read the list.
 
-**Left.** A store that reads a copy's source, and commits it only after the source's delete and a listing, could still add a part. So could a delete whose connection
-breaks at once, and that is carried out after a failed export's retry has been published. Neither was reproduced.
+**Left.** A store that reads a copy's source, and commits it only after the source's delete and a listing, could still add a part. That was not reproduced. A delete whose connection
+breaks at once is [ops47](ops47-a-quickly-failed-delete-arrives-late.md).
 
 **Cost.** One more `HEAD` for each export to a bucket, and a `PUT` and a listing for each that fails. After a cleared export, parts may not begin at `part-00000`.
 

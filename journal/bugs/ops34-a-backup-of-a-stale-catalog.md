@@ -9,7 +9,7 @@
 **Fix.** A coordinator notes in the catalog that it has found it stale. An unconfirmed backup replaces no file while that note stands, or while a database that has failed over
 or been restored waits for its proof. It can still be made under a new name.
 
-**What is left.** A catalog that was rolled back in place, and that no coordinator has judged yet, shows nothing.
+**The remainder,** a catalog that no coordinator has judged yet, is [ops42](ops42-a-restored-catalog-replaces-a-later-backup.md).
 
 **Cost.** That refusal, and one more read for each proof.
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use pivotwell_protocol::{CommitId, RecordEnd, ReplicaMark, ReplicaStatus};
-use pivotwell_replication::{Epoch, Epochs, History, LoggedCommit, Replica, ReplicaSet};
+use pivotwell_replication::{Epoch, Epochs, History, LoggedCommit, Replica, ReplicaSet, has_leapt};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
