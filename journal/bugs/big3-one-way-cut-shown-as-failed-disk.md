@@ -12,3 +12,5 @@ If that would be most of them, they are `silent`, since at most half are ever `c
 **Cost.** None.
 
 **Tests.** `test_big3_…` in `tests/bugs/test_reports.py`.
+
+**Second try,** by an independent test at `366277be`. It held in that test's own variations.

@@ -11,3 +11,5 @@
 **Cost.** To use a retired name again now takes `RESUME`. Two older tests relied on an empty folder for that, and now say `RESUME`.
 
 **Tests.** `test_led12_…` in `tests/bugs/test_retirement.py`.
+
+**Second try,** by an independent test at `366277be`. It found ops45.

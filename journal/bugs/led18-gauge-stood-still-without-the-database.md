@@ -12,3 +12,5 @@ the database went. So if those manifests are known to be old, and a disk has gon
 **Cost.** None.
 
 **Tests.** `test_led18_…` in `tests/bugs/test_reports.py`.
+
+**Second try,** by an independent test at `366277be`. It held in that test's own variations.

@@ -15,3 +15,5 @@
 **Not changed.** `system.workers` still has only the workers that are connected. Programs count its rows, and wait for a name to leave it.
 
 **Tests.** `test_n32_…` in `tests/test_console.py` and `tests/bugs/test_retirement.py`.
+
+**Second try,** by an independent test at `366277be`. It found ops44.

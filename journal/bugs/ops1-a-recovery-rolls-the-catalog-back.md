@@ -18,3 +18,5 @@ give its room back. Instead an epoch forgets its ended writes if a recovery take
 **Cost.** Two tables in the catalog. A worker that returns with a commit that the acceptance did not see stops the cluster until another `ACCEPT`.
 
 **Tests.** `test_ops1_…` in `tests/bugs/test_histories.py`.
+
+**Second try,** by an independent test at `366277be`. It found ops40 and ops41.

@@ -15,3 +15,5 @@ the workers that are silent or joining serve. A drain that no wait can help leav
 [n5](n5-drains-leave-one-replica.md), and the two cannot be told apart. Going down to one worker takes `RETIRE`, with or without a pause.
 
 **Tests.** `ops12_…` in `crates/replication/src/replica_set.rs`, and `test_ops12_…` in `tests/bugs/test_retirement.py`.
+
+**Second try,** by an independent test at `366277be`. It held in that test's own variations.

@@ -19,3 +19,5 @@ breaks at once is [ops47](ops47-a-quickly-failed-delete-arrives-late.md).
 **Cost.** One more `HEAD` for each export to a bucket, and a `PUT` and a listing for each that fails. After a cleared export, parts may not begin at `part-00000`.
 
 **Tests.** `test_ops15_…` in `tests/bugs/test_exports.py`.
+
+**Second try,** by an independent test at `366277be`. It found ops47.

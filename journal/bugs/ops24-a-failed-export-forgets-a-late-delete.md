@@ -11,3 +11,5 @@
 **Cost.** After a dead export and a failed one, an empty mark stays in the folder until a `COPY` succeeds. Readers skip it.
 
 **Tests.** `test_ops24_…` in `tests/bugs/test_exports.py`.
+
+**Second try,** by an independent test at `366277be`. It found ops47.

@@ -11,3 +11,5 @@
 **Cost.** The successor of any export that had begun to publish numbers its parts from a random number, unless it finds parts of another format. Where the deletes failed too, another coordinator still refuses the folder while the first lives.
 
 **Tests.** `test_ops27_…` in `tests/bugs/test_exports.py`.
+
+**Second try,** by an independent test at `366277be`. It held in that test's own variations.

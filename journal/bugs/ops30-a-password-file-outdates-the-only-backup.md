@@ -11,3 +11,5 @@
 **Cost.** That refusal.
 
 **Tests.** `test_ops30_…` in `tests/bugs/test_upgrade.py`.
+
+**Second try,** by an independent test at `366277be`. It held in that test's own variations.

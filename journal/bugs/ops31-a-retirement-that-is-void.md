@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_ops31_…` in `tests/bugs/test_histories.py`.
+
+**Second try,** by an independent test at `366277be`. It found ops50.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_ops33_…` in `tests/bugs/test_histories.py`.
+
+**Second try,** by an independent test at `366277be`. It held in that test's own variations.

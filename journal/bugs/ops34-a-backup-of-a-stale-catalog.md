@@ -14,3 +14,5 @@ or been restored waits for its proof. It can still be made under a new name.
 **Cost.** That refusal, and one more read for each proof.
 
 **Tests.** `test_ops34_…` in `tests/bugs/test_histories.py`.
+
+**Second try,** by an independent test at `366277be`. It found ops42.

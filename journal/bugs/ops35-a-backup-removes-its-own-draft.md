@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Tests.** `test_ops35_…` in `tests/bugs/test_backups.py`.
+
+**Second try,** by an independent test at `366277be`. Of 120 backups, four at a time, 67 succeeded and no draft stayed. 37 said that they were overtaken, and at least 12 failed obscurely, probably for the same reason.
+A backup that fails now says so if it was overtaken.

@@ -7,6 +7,7 @@
 **Cause.** The mark was on the disk's row, which was renamed.
 
 **Fix.** A renaming leaves the mark with the old name too, and a listed disk that takes a retired name is retired.
+Earlier versions let a retired name come back on a new disk. The upgrade takes the mark off such a name's old disks.
 
 **Cost.** The folder stays retired under its new name, until `RESUME`. Otherwise a container's new host name would end a retirement.
 

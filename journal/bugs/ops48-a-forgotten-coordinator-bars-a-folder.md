@@ -8,7 +8,7 @@
 
 **Fix.** It counts as gone. If it does wake, it finds its claim taken, as a process that was replaced under its name does.
 
-**What is left.** After a restore, another coordinator may draw the dead one's id. While it lives, only it clears the folder.
+**The same elsewhere.** A restored catalog gave the dead coordinator's id out again, so a living one could be taken for the export's owner. A copy now skips a random number of ids.
 
 **Cost.** None.
 

@@ -12,3 +12,5 @@ A worker that is merely away still counts, so no fault lowers the number.
 **Cost.** None.
 
 **Tests.** `test_ops6_…` in `tests/bugs/test_retirement.py`.
+
+**Second try,** by an independent test at `366277be`. It held in that test's own variations.

@@ -11,3 +11,5 @@
 **Cost.** The count stays above 0 until the lost zone returns, or its workers are retired.
 
 **Tests.** `test_ops7_…` in `tests/bugs/test_zones.py`.
+
+**Second try,** by an independent test at `366277be`. It held in that test's own variations.

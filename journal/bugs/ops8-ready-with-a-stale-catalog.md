@@ -11,3 +11,5 @@
 **Cost.** A load balancer sends nobody to a stale coordinator, so `RECOVER CATALOG` needs its own address.
 
 **Tests.** `test_ops8_…` in `tests/bugs/test_reports.py`.
+
+**Second try,** by an independent test at `366277be`. It found ops44.

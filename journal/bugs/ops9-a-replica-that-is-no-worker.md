@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_ops9_…` in `tests/bugs/test_catalog.py`.
+
+**Second try,** by an independent test at `366277be`. It found ops50.

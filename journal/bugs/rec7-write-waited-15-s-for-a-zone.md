@@ -12,3 +12,5 @@ And the wait before a commit no longer shrinks when the first worker returns.
 **Cost.** A write into a cluster that has lost a zone for good fails after 45 s, and not 15.
 
 **Tests.** `test_rec7_…` in `tests/bugs/test_zones.py`, with two workers in a zone and with one.
+
+**Second try,** by an independent test at `366277be`. It held in that test's own variations.

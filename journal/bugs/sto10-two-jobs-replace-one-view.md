@@ -11,3 +11,5 @@
 **Cost.** Such transactions get 40001, as they do with tables.
 
 **Tests.** `test_sto10_…` in `tests/bugs/test_confirmations.py`.
+
+**Second try,** by an independent test at `366277be`. It held in that test's own variations.

@@ -13,3 +13,5 @@
 **Left.** A disk that really was ahead, and has since been replaced, is named by the error but has no row in `system.workers`.
 
 **Tests.** `test_sto4_…` in `tests/bugs/test_catalog.py`, and `sto4_…` in `crates/filestore/src/last_commit.rs`, which flips every bit.
+
+**Second try,** by an independent test at `366277be`. It held in that test's own variations.

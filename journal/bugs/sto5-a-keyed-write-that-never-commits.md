@@ -16,3 +16,5 @@ It checks its keys against only the files that are new. A turn lasts 2 s, or twi
 **Tests.** `test_sto5_…` in `tests/bugs/test_storage.py`.
 
 **Second try.** The checker found that a refused insert now had a `finished` row under its client's application: that of the check. The check is now recorded under the application `pivotwell`.
+
+**Second try,** by an independent test at `366277be`. It held in that test's own variations.

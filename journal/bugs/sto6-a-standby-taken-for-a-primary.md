@@ -11,3 +11,5 @@
 **Cost.** One more query for each new connection.
 
 **Tests.** `test_sto6_…` in `tests/bugs/test_failover.py`.
+
+**Second try,** by an independent test at `366277be`. It held in that test's own variations.

@@ -14,7 +14,8 @@ from harness.cluster import wait_until
 from harness.postgres import Postgres
 from harness.preload import preloading
 from tests.bugs import test_recovery
-from tests.bugs.test_catalog import pivotwell
+from tests.bugs.test_catalog import kill_all, pivotwell
+from tests.bugs.test_clocks import DAY, with_clocks
 
 #: With `STALL` set, a process stops before it renames. Otherwise it syncs no folder after that.
 AT_THE_RENAME = r"""
@@ -125,3 +126,11 @@ def test_ops49_a_timers_lock_file_does_not_make_a_backup_a_catalog(tmp_path):
         first = test_recovery.back_up(cluster, "nightly").read_bytes()
         (tmp_path / "nightly.db.lock").touch()
         assert test_recovery.back_up(cluster, "nightly").read_bytes() != first
+
+
+def test_ops51_a_dead_coordinators_clock_does_not_bar_a_restore(tmp_path):
+    with with_clocks(tmp_path, [DAY]) as cluster:
+        backup = test_recovery.back_up(cluster)
+        kill_all(cluster)
+        command = [paths.PROGRAM, "restore", "--catalog", cluster.catalog, "--from", backup]
+        assert subprocess.run(command).returncode == 0

@@ -15,6 +15,7 @@ from tests.bugs.test_clocks import WRONG_CLOCK
 from tests.bugs.test_files import store, write
 from tests.bugs.test_recovery import RECOVER, await_workers, back_up, lose_catalog, started
 from tests.bugs.test_storage import SLOW_ROWS, error_of, run
+from tests.bugs.test_upgrade import in_catalog
 
 __all__ = ["store"]
 
@@ -277,6 +278,8 @@ def test_ops48_a_forgotten_coordinators_export_is_cleared(tmp_path, back):
             cluster.stop()
             cluster.start()
         assert error_of(cluster, export)
+        ids = "SELECT max(id) FROM coordinators"
+        dead = in_catalog(cluster, ids)
         if back == "after a restore":
             lose_catalog(cluster, backup)
             run(cluster, RECOVER)
@@ -284,5 +287,6 @@ def test_ops48_a_forgotten_coordinators_export_is_cleared(tmp_path, back):
             (tmp_path / cluster.coordinator.dir.name).write_text("660")
             cluster.restart(cluster.coordinator)
             await_workers(cluster, 2)
+        assert in_catalog(cluster, ids) > dead
         run(cluster, export)
         assert {it.name[:5] for it in (tmp_path / "out").iterdir()} == {"_SUCC", "part-"}

@@ -66,7 +66,8 @@ pub fn back_up(location: &str, to: &Path) -> Result<bool> {
     let revision = may_replace.and_then(|()| write_backup(&catalog, to, began));
     let synced = File::open(to.parent().unwrap_or(to)).and_then(|folder| folder.sync_all());
     catalog.write(Durability::Now, |db| {
-        revision.iter().try_for_each(|&revision| check_kept(db, began, revision))?;
+        // One that was overtaken may have failed because its draft was deleted.
+        check_kept(db, began, revision.clone().unwrap_or(began))?;
         // Files may go on the strength of this.
         end_backup(db, began, revision.clone().ok())?.then(|| request(db)).transpose()
     })?;
@@ -112,8 +113,8 @@ fn back_up_a_backup(from: &Path, to: &Path) -> Result<bool> {
 fn await_replicas(catalog: &Database, revision: u64) -> bool {
     let began = Instant::now();
     loop {
-        match catalog.read(|db| Ok((is_confirmed(db, revision)?, running_coordinator(db)?))) {
-            Ok((false, Some(_))) if began.elapsed() < FOR_A_QUORUM => sleep(BETWEEN_LOOKS),
+        match catalog.read(|db| Ok((is_confirmed(db, revision)?, is_in_use(db)?))) {
+            Ok((false, true)) if began.elapsed() < FOR_A_QUORUM => sleep(BETWEEN_LOOKS),
             found => return found.is_ok_and(|(is_confirmed, _)| is_confirmed),
         }
     }
@@ -124,7 +125,7 @@ fn check_not_stale(catalog: &Database, to: &Path) -> Result<()> {
     let awaits_a_proof = match origin_of(catalog)? {
         Origin::Same => false,
         Origin::Standby => true,
-        Origin::Copy => catalog.read(running_coordinator)?.is_some(),
+        Origin::Copy => catalog.read(is_in_use)?,
     };
     let earlier_backup = sqlite::last_commit_of(to);
     let (is_stale, epochs) = catalog.read(|db| Ok((was_found_stale(db)?, read_epochs(db)?)))?;
@@ -137,10 +138,15 @@ fn check_not_stale(catalog: &Database, to: &Path) -> Result<()> {
         .with_hint("Run ALTER SYSTEM RECOVER CATALOG first, or back it up to a new file."))
 }
 
-fn running_coordinator(db: &Transaction) -> Result<Option<String>> {
-    let sql =
-        "SELECT name FROM coordinators WHERE gone = 0 AND renewed_at > now_micros() - $1 LIMIT 1";
-    db.value(sql, &values![LEASE])
+/// Those whose lease seems to hold, each with the time of its last renewal.
+fn running_coordinators(db: &Transaction) -> Result<Vec<(String, i64)>> {
+    let sql = "SELECT name, renewed_at FROM coordinators
+               WHERE gone = 0 AND renewed_at > now_micros() - $1";
+    db.map(sql, &values![LEASE], |row| Ok((row.get(0)?, row.get(1)?)))
+}
+
+fn is_in_use(db: &Transaction) -> Result<bool> {
+    Ok(!running_coordinators(db)?.is_empty())
 }
 
 impl Catalog {
@@ -219,11 +225,13 @@ pub fn restore(from: &Path, location: &str) -> Result<()> {
 /// A coordinator that runs would keep what it has read, such as its users. The lease of one that was
 /// just killed is waited out.
 fn check_unused(catalog: &Database) -> Result<()> {
-    let running = || catalog.read(running_coordinator);
-    if running()?.is_some() {
+    let before = catalog.read(running_coordinators)?;
+    if !before.is_empty() {
         sleep(LEASE);
     }
-    let Some(name) = running()? else { return Ok(()) };
+    // A lease that was not renewed may seem to hold by a clock that has been set back.
+    let mut running = catalog.read(running_coordinators)?.into_iter();
+    let Some((name, _)) = running.find(|it| !before.contains(it)) else { return Ok(()) };
     let message = format!("the coordinator {name} is using the catalog {}", catalog.place());
     Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
         .with_hint("Stop the cluster first."))
@@ -308,7 +316,7 @@ fn write_backup(catalog: &Database, to: &Path, began: u64) -> Result<u64> {
     // The last connection to close moves the log into the file.
     drop(backup);
     sqlite::detach_from_log(&draft)?;
-    if draft.with_extension("db-wal").exists() {
+    if draft.with_extension("db-wal").exists() || log::may_have_log(&draft) {
         return Err(failed(io::Error::other("its log could not be folded in")));
     }
     let seal = |file: File| {

@@ -84,6 +84,8 @@ pub(crate) fn uproot(db: &Transaction) -> Result<()> {
     db.execute("DELETE FROM commits", &[])?;
     // It lacks what sessions have recorded since it was made.
     set_counter(db, COPY, rand::random::<u64>() >> 1)?;
+    // The original has given out more ids, and exports that were left unfinished carry them.
+    db.advance("coordinators", rand::random_range(1 << 20..1 << 30))?;
     note(db, NOWHERE)
 }
 

@@ -15,7 +15,7 @@ use crate::{Catalog, Transaction, values};
 
 /// A new disk of a retired worker is retired too.
 const ADD_DISK: &str = "INSERT INTO disks
-    VALUES ($1, $2, $3, (SELECT coalesce(max(retiring), 0) FROM disks WHERE name = $2), $4)";
+    VALUES ($1, $2, $3, (SELECT coalesce(min(retiring), 0) FROM disks WHERE name = $2), $4)";
 
 /// Containers may take a new name at each start.
 const MOST_FORMER_WORKERS: u64 = 4096;
@@ -104,7 +104,8 @@ impl Manifests {
 
     /// Whether the worker has been told to retire.
     pub fn has_retired(&self, worker: &str) -> bool {
-        self.disks.values().any(|it| it.retiring && it.holder.name == worker)
+        let disks = self.disks.values().filter(|it| it.holder.name == worker);
+        disks.map(|it| it.retiring).min() == Some(true)
     }
 }
 
