@@ -12,6 +12,7 @@ the cluster shares with the trial, and `ACCEPT` then loses nothing.
 
 **What failed.** The simulation's judge was made to check that a refused recovery still has every confirmed change. That found two mistakes in the first try. Disks that had gone beyond the
 step did not count as having followed it. And a history that was forced after its last commit was refused whole.
+On real processes, 2 of 10 runs then took the trial after the step, since the disks that it had caught up with counted as unheard for a moment.
 
 **Cost.** If the first commit after a doubtful proof reaches too few replicas and the database then loses it, `RECOVER` refuses it too, and `ACCEPT` must follow. It was never confirmed.
 The simulation's last recovery ends with a proof in 75.8% of the seeds, where it did in 76.1%.

@@ -278,6 +278,7 @@ def test_ops48_a_forgotten_coordinators_export_is_cleared(tmp_path, back):
             cluster.stop()
             cluster.start()
         assert error_of(cluster, export)
+        wait_until(lambda: not cluster.coordinator.alive, "its death")
         ids = "SELECT max(id) FROM coordinators"
         dead = in_catalog(cluster, ids)
         if back == "after a restore":

@@ -25,7 +25,9 @@ impl DiskRegistry {
     }
 
     fn witness(&self, worker: &str, known: &Manifests) -> Witness {
-        self.disk_of(worker).filter(|it| it.is_heard()).map_or(Witness::Unheard, |member| {
+        // After a step, a disk is no longer ahead, and has yet to be reconciled.
+        let has_spoken = |it: &&Member| it.is_heard() || it.replica.last_commit.is_some();
+        self.disk_of(worker).filter(has_spoken).map_or(Witness::Unheard, |member| {
             let listed = known.disks.get(&member.holder.disk);
             Witness::of(&member.replica, listed.is_some_and(|it| it.holder.name == worker))
         })
