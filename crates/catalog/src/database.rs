@@ -401,7 +401,8 @@ impl Database {
         unavailable(&self.place(), "earlier calls are still waiting for it")
     }
 
-    /// A transaction that the database has dropped, as it does one that stalls, is run once more.
+    /// A transaction that the database has dropped, as it does one that stalls, is run once more,
+    /// and then for as long as a server is waited for.
     fn transact<T>(
         &self,
         access: Access,
@@ -409,6 +410,7 @@ impl Database {
     ) -> Result<T> {
         let loan = patiently(PATIENCE, |time| self.0.pool.lend(access, time));
         let (mut loan, mut again) = (loan.ok_or_else(|| self.crowded())?, false);
+        let began = Instant::now();
         loop {
             self.check_memory()?;
             let transaction = Transaction::new(self.begin(loan.connection.take(), access)?);
@@ -427,7 +429,9 @@ impl Database {
                     loan.connection = Some(connection);
                     return Ok(value);
                 }
-                Err(error) if error.state == SqlState::CANNOT_CONNECT_NOW && !again => again = true,
+                Err(error) if error.state != SqlState::CANNOT_CONNECT_NOW => return Err(error),
+                Err(_) if !again => again = true,
+                Err(_) if began.elapsed() < PATIENCE => std::thread::sleep(TIME_BETWEEN_TRIES),
                 Err(error) => return Err(error),
             }
         }

@@ -131,3 +131,15 @@ fn a_write_that_stalls_is_run_again_and_takes_effect_once() {
         assert_eq!((written, database.read(|db| db.counter("n"))), (Ok(1), Ok(1)));
     });
 }
+
+#[test]
+fn rec30_a_transaction_outlasts_several_dropped_connections() {
+    on_each_backend(|location| {
+        let (database, mut drops) = (Database::open(location).unwrap(), 0..3);
+        let count = database.transact(Access::Serial, |db| {
+            let count = db.advance("tries", 1)?;
+            drops.next().map_or(Ok(count), |_| Err(unavailable(location, "it was dropped")))
+        });
+        assert_eq!(count, Ok(1));
+    });
+}
