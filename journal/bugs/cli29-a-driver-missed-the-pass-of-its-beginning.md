@@ -12,7 +12,7 @@ A statement that was prepared just after a missed pass got a needless 25P02 afte
 
 **Not chosen.** To record each beginning. It is a part of `commit()`, which must not fail after it has committed, and a record that may be missing proves nothing.
 
-**Cost.** Those connections get one error, and so does one that reconnects just after a change to autocommit. A pass may have one more field.
+**Cost.** Those connections must roll back. One that reconnects just after a change to autocommit [is refused too](cli34-a-refusal-after-a-change-to-autocommit.md). A pass may have one more field.
 
 **Left.** A driver that turns autocommit *off*, misses that pass, and reconnects before its next call, runs a handle from before by itself. This was read, and not seen.
 

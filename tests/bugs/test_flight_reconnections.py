@@ -12,6 +12,7 @@ from harness import flight as wire
 from harness import paths
 from harness.cluster import Cluster
 from harness.proxy import Proxy
+from tests.bugs import known_issue
 from tests.bugs.outcomes import recovered, rows_or_none
 
 HEADER = "adbc.flight.sql.rpc.call_header.timezone"
@@ -481,3 +482,64 @@ def test_cli31_a_driver_that_missed_the_pass_of_its_first_answer_may_write(db, p
     proxy.cut()
     driver.run("INSERT INTO t VALUES (2)")
     assert keys(db) == [1, 2]
+
+
+def use_gos_handle_after_a_cut(db, proxy, sql: str, *login: str) -> None:
+    client = wire.SqlClient(proxy.address, *login, agent="grpc-go/1.75.0")
+    handle, transaction = client.prepare(sql), client.begin()
+    client.run("INSERT INTO t VALUES (2)", transaction)
+    proxy.cut()
+    with pytest.raises(ArrowException, match="25P02"):
+        client.execute(handle)
+    client.end(transaction, commit=False)
+    assert keys(db) == [1]
+    proxy.cut()
+    client.execute(handle)
+
+
+@pytest.mark.parametrize("sql", ["SELECT count(*) FROM t", "INSERT INTO t VALUES (3)"])
+def test_cli32_gos_earlier_statement_does_not_run_outside_its_lost_transaction(db, proxy, sql):
+    use_gos_handle_after_a_cut(db, proxy, sql, "ada", "x")
+
+
+@known_issue("nothing links the sessions of a client without a login", fails_with="DID NOT RAISE")
+def test_cli32_nor_does_it_without_a_login(db, proxy):
+    use_gos_handle_after_a_cut(db, proxy, "INSERT INTO t VALUES (3)")
+
+
+@known_issue("a rollback succeeds after a commit in SQL and a cut", fails_with="DID NOT RAISE")
+def test_cli33_nor_is_a_commit_in_sql_called_rolled_back(db, proxy):
+    client = Bare(proxy)
+    client.run("INSERT INTO t VALUES (2); COMMIT", transaction := client.begin())
+    proxy.cut()
+    with pytest.raises(ArrowException, match="08007"):
+        client.end(transaction, commit=False)
+
+
+@known_issue(
+    "after a change to autocommit and a cut, a prepared write is refused", fails_with="25P02"
+)
+def test_cli34_a_driver_that_changed_to_autocommit_may_write_after_a_reconnection(db, proxy):
+    driver = MissingPasses(proxy)
+    transaction = driver.begin()
+    driver.take_pass()
+    insert = driver.prepare("INSERT INTO t VALUES (2)", transaction)
+    driver.end(transaction, commit=True)
+    driver.take_pass()
+    proxy.cut()
+    driver.execute(insert)
+
+
+@known_issue("at a failover a driver's query gets 55006", fails_with="55006", strict=False)
+def test_rec29_a_driver_gets_its_answer_or_40001_at_a_failover(tmp_path):
+    with Cluster(tmp_path, workers=3, slots=1, coordinators=2, catalog="postgres") as cluster:
+        client = flight.connect(f"grpc://{cluster.addresses['flight']}")
+        sql = "SELECT x, md5(x::text) FROM generate_series(1, 2000000) x"
+        reader = client.do_get(client.get_flight_info(wire.query(sql)).endpoints[0].ticket)
+        first = len(reader.read_chunk().data)
+        cluster.postgres.fail_over()
+        try:
+            assert first + len(reader.read_all()) == 2_000_000
+        except (ArrowException, OSError) as error:
+            if "40001" not in str(error):
+                raise

@@ -214,6 +214,34 @@ def test_sec10_nor_does_an_infinity_in_any_unit(root, ada, tmp_path, odd):
     assert "0A000" not in guessed(root, ada, "SELECT * FROM outside WHERE pay < 1000")
 
 
+@pytest.mark.parametrize("mask", ["max(x) FILTER (WHERE team = 'open')", "bool_or(x IS NULL)"])
+def test_sec14_nor_does_one_that_is_masked_without_a_case(root, ada, tmp_path, mask):
+    rows = "FROM (VALUES ('open', 100, NULL), ('board', 73519, date 'infinity')) t(team, pay, x)"
+    duckdb.sql(f"COPY ({rows}) TO '{tmp_path}/pay.parquet' (PARTITION_BY pay)")
+    make_external(root, tmp_path / "pay.parquet")
+    assert guessed(root, ada, f"SELECT pay, {mask} AS x FROM outside GROUP BY pay") == {"0A000"}
+
+
+def test_sec14_nor_do_replacements_that_multiply(root, ada):
+    item = "replace(" * 4 + "x" + f", 'a', '{'a' * 16}')" * 4
+    below, above = search_beside(root, ada, item, "text", "a" * 100_000)
+    assert below == above
+
+
+def test_sec15_nor_does_an_entry_of_a_dictionary_that_no_read_row_has(root, ada, tmp_path):
+    ids = np.arange(100_000)
+    pay, days = np.full(len(ids), 100), (ids % 50).astype("int32")
+    days[100], pay[49_999] = 2**31 - 1, 73519
+    rows = pa.table({"id": ids, "pay": pay, "x": pa.array(days, pa.date32())})
+    pq.write_table(rows, tmp_path / "pay.parquet", write_page_index=True)
+    make_external(root, tmp_path / "pay.parquet")
+    search(root, ada, "SELECT * FROM outside WHERE id >= 50000")
+    for guess in 73518, 73519:
+        assert (
+            outcome(ada, f"SELECT * FROM searched WHERE pay > {guess} AND x > '1970-01-05'") == []
+        )
+
+
 @pytest.mark.parametrize(
     "odd, kind, state",
     [

@@ -130,7 +130,10 @@ pub(crate) fn can_outgrow_row(expr: &Expr) -> bool {
     };
     let can_grow = match call.name() {
         // These put a text in each of many places.
-        "replace" | "regexp_replace" => !call.args.iter().skip(2).take(1).all(is_short),
+        "replace" | "regexp_replace" => {
+            growth_by_replacing(expr) > SHORT_TEXT.pow(2)
+                || !call.args.iter().skip(2).take(1).all(is_short)
+        }
         "array_text" => !call.args.iter().skip(1).all(is_short),
         // Its pattern can give a width, or take one from an argument.
         "format" => call.args.first().is_some_and(|pattern| {
@@ -139,6 +142,21 @@ pub(crate) fn can_outgrow_row(expr: &Expr) -> bool {
         name => growth(name).is_some(),
     };
     can_grow && expr.any_column_refs()
+}
+
+/// The most by which the constant replacements in `expr` multiply a text's length together.
+fn growth_by_replacing(expr: &Expr) -> usize {
+    let factor = std::cell::Cell::new(1_usize);
+    crate::algebra::contains(expr, |part| {
+        if let Expr::ScalarFunction(call) = part
+            && matches!(call.name(), "replace" | "regexp_replace")
+            && let Some(text) = call.args.get(2).and_then(|it| it.as_literal()?.try_as_str()?)
+        {
+            factor.set(factor.get().saturating_mul(text.len().max(1)));
+        }
+        false
+    });
+    factor.get()
 }
 
 /// `function`, made to check the size of its result first if it can outgrow its arguments.

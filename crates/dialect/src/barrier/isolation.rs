@@ -111,9 +111,11 @@ fn keeps_all_rows(node: &LogicalPlan) -> bool {
     }
 }
 
-/// Whether it drops rows, or may mask a value of those that it keeps.
+/// Whether it drops rows, or may mask a value of those that it keeps, as any expression may.
 fn hides_values(node: &LogicalPlan) -> bool {
-    !keeps_all_rows(node) || mentions(node, |part| matches!(part, Expr::Case(_)))
+    let computes =
+        |part: &Expr| !matches!(part, Expr::Column(_) | Expr::Alias(_) | Expr::Literal(..));
+    !keeps_all_rows(node) || mentions(node, computes)
 }
 
 fn can_fail(node: &LogicalPlan) -> bool {

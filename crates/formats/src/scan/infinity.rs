@@ -7,7 +7,8 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, ArrayData, ArrayRef};
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray};
+use arrow::compute::take;
 use arrow::datatypes::{ArrowNativeType, DataType, TimeUnit};
 use pivotwell_protocol::{Error, SqlState};
 
@@ -30,6 +31,20 @@ pub fn never_refused(data_type: &DataType) -> Option<Range<i64>> {
 
 /// The `values` of a column that is `wanted` in some type may be in their stored form.
 pub(super) fn refuse(
+    values: &ArrayRef,
+    wanted: &DataType,
+    name: &str,
+    file: &OpenFile,
+) -> Result<(), Error> {
+    refuse_any(values, wanted, name, file).or_else(|error| {
+        // A dictionary also has the values of rows that are not read.
+        let coded = values.as_any_dictionary_opt().ok_or(error)?;
+        let own = take(coded.values(), coded.keys(), None).map_err(Error::internal)?;
+        refuse_any(&own, wanted, name, file)
+    })
+}
+
+fn refuse_any(
     values: &ArrayRef,
     wanted: &DataType,
     name: &str,

@@ -179,7 +179,9 @@ impl Restrictions {
                  To run it by itself, use another connection.",
             ));
         }
-        if self.may_lack_block && text.iter().any(Statement::is_transactional_write) {
+        if self.may_lack_block
+            && (self.may_be_beside_block || text.iter().any(Statement::is_transactional_write))
+        {
             let hint = "Roll back, and run it again. With autocommit, prepare it again.";
             return Err(lost_transaction().with_hint(hint));
         }

@@ -77,7 +77,8 @@ impl Record {
         };
         let is_uninformed =
             pass.as_ref().is_none_or(|it| it.is_uninformed) && !register.is_informed;
-        let may_be_in_block = pass.as_ref().is_some_and(|it| it.may_be_in_block);
+        let may_be_in_block = pass.as_ref().is_some_and(|it| it.may_be_in_block)
+            || client.may_omit_transaction() && register.has_open_block();
         let carried = pass.map(|it| register.resolve(&it, &found, &newcomer)).unwrap_or_default();
         let carried = Carried { is_uninformed, may_be_in_block, ..carried };
         (state.began_after, state.records) = (register.records, register.records);

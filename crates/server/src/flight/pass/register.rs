@@ -114,6 +114,14 @@ impl Register {
         others.any(|it| it.version().records > undone && it.state.transaction == changed)
     }
 
+    /// Whether a driver's block that no other session can stand in for has yet to be ended.
+    pub fn has_open_block(&self) -> bool {
+        self.entries.iter().filter_map(|it| it.state.transaction.as_ref()).any(|(id, remains)| {
+            *remains == Remains::Lost { is_chained: true }
+                && self.endings.iter().all(|it| it.0 != *id)
+        })
+    }
+
     /// The first ending that is asked for stands, and is returned.
     pub fn decide(&mut self, id: u64, wanted: Ending) -> Ending {
         if let Some(&(_, first)) = self.endings.iter().find(|it| it.0 == id) {
