@@ -16,3 +16,11 @@ An array without NULLs is not copied.
 
 Two exceptions keep common queries as they were. Checked arithmetic and the dozen leakproof functions get flat operands as they are, since their errors come only from valid rows
 and whoever reads their result blanks it. And `get_field` only has the parent's NULLs added to the fields, since a copy of a wide struct for each field would take the square of its width.
+
+## That the tests can fail
+
+`tests/test_non_interference.py` was run on builds with a rule taken out.
+
+| Without | Outcome |
+|---|---|
+| The blanking of operands and pages | `test_sec1_…` fails: the buffers of 27 queries differ. |

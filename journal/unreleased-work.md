@@ -5,9 +5,8 @@ Each was merged with `-s ours`, which changes no file. Take a commit with `git c
 | Commit | Holds | Why it is left out |
 |---|---|---|
 | `b99ac9aa`, the tree of `362317e3` | Features and speed work | Correctness came first. |
-| `1d6ad926` | Fixes of what is left of n10 and sec5. Expected failures for sec10 and sec11. | It has never been compiled whole. |
 
-Most of their tests are here already, as expected failures. That of n10 is not, since it passes without its fix.
+Most of their tests are here already, as expected failures.
 
 Of the bugs that `b99ac9aa` knew, n6, n36, n47, n53, n54, p52, p57, the paused reader (run2) and `EXCEPT ALL` (run5) are fixed here.
 Not yet tried here: a drain that races its reader, small files that move back and forth, a long run in one allocation, and a long query among ever new users.
