@@ -160,3 +160,48 @@ def test_run8_a_row_that_is_kept_has_its_successor_although_a_rounds_rows_tie(ou
     rows = ours.execute("""WITH RECURSIVE r(n) AS (SELECT id FROM u UNION ALL SELECT n + 9 FROM r)
         SELECT n, lead(n, 2) OVER () FROM r LIMIT 7""").fetchall()
     assert len({later for _, later in rows} - {None}) == 7
+
+
+@cases(
+    numbered="SELECT * FROM (SELECT n, row_number() OVER () k FROM r) s WHERE k > 2 LIMIT 3",
+    late="SELECT * FROM (SELECT n, lag(n) OVER () k FROM r) s WHERE k IN (3, 16, 64) LIMIT 3",
+    running="""SELECT k FROM (SELECT sum(n) OVER (ROWS UNBOUNDED PRECEDING) k FROM r) s
+        WHERE k % 7 = 0 LIMIT 6""",
+    twice="""SELECT k, row_number() OVER () FROM (SELECT lag(n) OVER () k FROM r) s
+        WHERE k % 9 = 0 LIMIT 3""",
+    none_at_first="""SELECT * FROM (SELECT n, row_number() OVER () k FROM r WHERE n > 20) s
+        WHERE k > 2 LIMIT 2""",
+)
+@pytest.mark.parametrize("end", ["", "WHERE n < 17"])
+def test_run15_a_limit_ends_a_recursion_past_a_condition_on_a_window(agree, sql, end):
+    agree(f"SET statement_timeout = '60s'; {ENDLESS[:-1]} {end}) {sql}")
+
+
+@pytest.mark.parametrize("chaos", range(3))
+@cases(
+    outer="SELECT n FROM r LEFT JOIN large ON id = n WHERE n % 9 = 0",
+    below="""SELECT k FROM (SELECT row_number() OVER () k FROM r JOIN large ON id = n) s
+        WHERE k % 9 = 0""",
+    above="SELECT k FROM (SELECT row_number() OVER () k FROM r) s JOIN large ON id * 9 = k",
+)
+def test_run15_a_limit_ends_a_recursion_past_a_join_and_a_condition(ours, large, sql, chaos):
+    ours.execute(f"SET statement_timeout = '60s'; SET pivotwell.pivot_chaos = {chaos}")
+    assert ours.execute(f"{ENDLESS} {sql} LIMIT 3").fetchall() == [(9,), (18,), (27,)]
+
+
+def test_run15_the_rows_of_a_window_keep_their_order_within_a_round(ours, large):
+    rows = ours.execute("""WITH RECURSIVE r(n) AS (
+            SELECT id FROM large WHERE id <= 9000 UNION ALL SELECT n + 1 FROM r)
+        SELECT k FROM (SELECT row_number() OVER () k FROM r) s
+        WHERE k > 2 LIMIT 20000 OFFSET 290000""").fetchall()
+    assert rows == [(k,) for k in range(290_003, 310_003)]
+
+
+@known_issue(
+    "a LIMIT does not end an endless recursion past a condition on a window that looks ahead",
+    fails_with="57014",
+)
+def test_run15_a_limit_ends_a_recursion_past_a_condition_on_lead(ours):
+    ours.execute("SET statement_timeout = '3s'")
+    sql = f"{ENDLESS} SELECT k FROM (SELECT lead(n) OVER () k FROM r) s WHERE k > 2 LIMIT 1"
+    assert ours.execute(sql).fetchall() == [(3,)]

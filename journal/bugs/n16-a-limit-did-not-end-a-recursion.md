@@ -15,4 +15,4 @@
 
 **Tests.** `test_n16_…` in `tests/test_early_limits.py`, beside PostgreSQL, and one of the windows that must see later rounds.
 
-**Second try,** by an independent test of the core. Of 77 queries beside PostgreSQL four were refused, and none was wrong. Among 7 endless ones it found run15.
+**Second try,** by an independent test of the core. Of 77 queries beside PostgreSQL four were refused, and none was wrong. Among 7 endless ones it found [run15](run15-a-condition-on-a-window-of-a-recursion.md).

@@ -78,7 +78,7 @@ pub use syntax::{
 };
 pub use typing::{
     ParameterTypes, declared_types, field_has_spellings, have_modifiers, input_schema,
-    with_own_spaces, with_spaces,
+    looks_only_back, with_own_spaces, with_spaces,
 };
 pub use views::{
     Definition, Relations, SealedViews, StoredView, UsedViews, keep_names_and_types,

@@ -1,14 +1,16 @@
-//! Lets a `LIMIT` end a recursion that it reads through joins.
+//! Lets a `LIMIT` end a recursion that it reads through joins or windows.
 //!
 //! A join that builds on a recursion, or shuffles it, waits for its end, which may never come. So
 //! after some rounds the recursion is *suspended*, and the joins see it end there. If they then yield
-//! too few rows, it goes on for longer, below fresh copies of them.
+//! too few rows, it goes on for longer, below fresh copies of them. A window that looks only back is
+//! treated alike, but it reads its earlier input again, so its rows replace the earlier ones.
 
 use std::mem::{replace, take};
 use std::sync::Arc;
 
 use pivotwell_protocol::{ColumnId, Operator, Rows, Side, Strategy};
 
+use crate::estimates::Estimates;
 use crate::legality;
 use crate::plan::{Apply, Awaited, Plan, Recursive, other};
 use crate::planner::Planner;
@@ -17,20 +19,22 @@ use crate::planner::Planner;
 const FIRST_ROUNDS: i64 = 16;
 const GROWTH: i64 = 4;
 
-/// What the sort under a limit needs to get the rows of more rounds.
+/// What a limit, or the sort under it, needs to get the rows of more rounds.
 #[derive(Clone, Debug)]
 pub struct LaterRounds {
-    /// The sort's input before anything ran. It is not part of the running plan.
+    /// Its input before anything ran. It is not part of the running plan.
     pub pattern: Arc<Plan>,
     /// The column for the number of a row's round.
     number: ColumnId,
     enough: Rows,
     /// Its next round is sealed, so no stage runs in it.
     suspended: Option<Recursive>,
+    /// The sealed input of the lowest window, once the recursion has been suspended.
+    window_input: Option<Plan>,
 }
 
 impl Planner {
-    /// Finds the limits that read a recursion through joins, in the first plan.
+    /// Finds the limits that read a recursion through joins or windows, in the first plan.
     pub(crate) fn plan_later_rounds(&mut self, plans: &mut Vec<Plan>) {
         let Some(mut result) = plans.pop() else { return };
         for shared in plans.iter_mut() {
@@ -44,14 +48,15 @@ impl Planner {
     /// the `shared` subplans.
     fn allow_suspending(&mut self, node: &mut Plan, mut shared: Option<&mut Vec<Plan>>) {
         let Plan::Apply(sort) = node else { return };
-        let Operator::Sort { ref keys, fetch: Some(fetch) } = sort.operator else { return };
-        let key = keys.first().filter(|key| self.estimates.round_numbers.contains(&key.column));
-        let (Some(number), Some(_)) = (key.map(|key| key.column), &sort.needs) else { return };
+        let Some((number, enough)) = first_by_round(sort, &self.estimates) else { return };
+        let has_window = lowest_window(&mut sort.input, number, &self.estimates).is_some();
         let mut partners = Vec::new();
-        let Some(recursive) = joined_recursion(&mut sort.input, number, &mut partners) else {
+        let Some(recursive) =
+            joined_recursion(&mut sort.input, number, &self.estimates, &mut partners)
+        else {
             return;
         };
-        if partners.is_empty() {
+        if partners.is_empty() && !has_window {
             return;
         }
         partners.retain(|partner| !legality::is_steady(partner, &self.estimates));
@@ -65,7 +70,7 @@ impl Planner {
         }
         recursive.stops_before = Some(FIRST_ROUNDS);
         let pattern = Arc::new(sort.input.clone());
-        let later = LaterRounds { pattern, number, enough: Rows(fetch), suspended: None };
+        let later = LaterRounds { pattern, number, enough, suspended: None, window_input: None };
         sort.later_rounds = Some(Box::new(later));
     }
 
@@ -90,6 +95,12 @@ impl Planner {
             }
             return true;
         }
+        if let Some(window) = lowest_window(input, number, &self.estimates)
+            && later.window_input.is_none()
+            && window.input.sealed_parts().is_some()
+        {
+            later.window_input = Some(window.input.clone());
+        }
         let Some(parts) = input.sealed_parts() else { return false };
         let found = parts.iter().map(|part| self.estimates.exchange(part.exchange).size.rows);
         if found.sum::<Rows>() >= later.enough {
@@ -112,8 +123,61 @@ impl Planner {
                 join.renew(self.next_join.advance());
             }
         });
-        *input = Plan::union([take(input), more]);
+        *input = match lowest_window(&mut more, number, &self.estimates) {
+            Some(window) => {
+                let earlier = later.window_input.take();
+                window.input = Plan::union(earlier.into_iter().chain([take(&mut window.input)]));
+                more
+            }
+            None => Plan::union([take(input), more]),
+        };
         true
+    }
+}
+
+/// Whether the input of `apply` must be stored first, since more rounds may be added to it.
+pub fn awaits_later_rounds(apply: &Apply, estimates: &Estimates) -> bool {
+    let is_by_round = |number| estimates.round_numbers.contains(&number);
+    apply.later_rounds.is_some()
+        || looks_back_by(apply, estimates).is_some_and(is_by_round)
+            && apply.input.sealed_parts().is_none()
+}
+
+/// If `apply` keeps so many rows of a recursion's first rounds, the column that numbers those.
+fn first_by_round(apply: &mut Apply, estimates: &Estimates) -> Option<(ColumnId, Rows)> {
+    let mut numbers = estimates.round_numbers.iter().copied().filter(|_| apply.needs.is_some());
+    match apply.operator {
+        Operator::Sort { ref keys, fetch } => {
+            let key = keys.first()?.column;
+            Some((numbers.find(|&it| it == key)?, Rows(fetch?)))
+        }
+        // A window leaves its rows sorted.
+        Operator::Limit { skip, fetch } => {
+            let number =
+                numbers.find(|&it| lowest_window(&mut apply.input, it, estimates).is_some());
+            Some((number?, Rows(fetch?.saturating_add(skip))))
+        }
+        _ => None,
+    }
+}
+
+fn looks_back_by(apply: &Apply, estimates: &Estimates) -> Option<ColumnId> {
+    let Operator::Window(window) = &apply.operator else { return None };
+    estimates.looks_back_by.get(&window.calls.first()?.0).copied()
+}
+
+fn lowest_window<'a>(
+    plan: &'a mut Plan,
+    number: ColumnId,
+    estimates: &Estimates,
+) -> Option<&'a mut Apply> {
+    let is_one = |node: &Plan| matches!(node, Plan::Apply(it) if looks_back_by(it, estimates) == Some(number));
+    if let Some(at) = plan.children().iter().position(|child| child.any(&is_one)) {
+        return lowest_window(plan.children_mut().swap_remove(at), number, estimates);
+    }
+    match (is_one(plan), plan) {
+        (true, Plan::Apply(window)) => Some(window),
+        _ => None,
     }
 }
 
@@ -128,17 +192,20 @@ fn recursion_in(plan: &mut Plan, number: ColumnId) -> Option<&mut Plan> {
     plan.children_mut().into_iter().find_map(|child| recursion_in(child, number))
 }
 
-/// The recursion, if each row of `plan` comes from one of its rows, whatever others it has. Also
+/// The recursion, if each row of `plan` comes from one of its rows, whatever later rounds it has. Also
 /// gathers the other sides of the joins on the way.
 fn joined_recursion<'a>(
     plan: &'a mut Plan,
     number: ColumnId,
+    estimates: &Estimates,
     partners: &mut Vec<&'a mut Plan>,
 ) -> Option<&'a mut Recursive> {
     match plan {
         Plan::Recursive(recursive) if recursive.number.0 == number => Some(recursive),
-        Plan::Apply(apply) if apply.needs.is_none() => {
-            joined_recursion(&mut apply.input, number, partners)
+        Plan::Apply(apply)
+            if apply.needs.is_none() || looks_back_by(apply, estimates) == Some(number) =>
+        {
+            joined_recursion(&mut apply.input, number, estimates, partners)
         }
         Plan::Join(join) => {
             let has_it = |side| join.side(side).any(&|node| is_recursion(node, number));
@@ -150,7 +217,7 @@ fn joined_recursion<'a>(
                 Side::Build => (&mut join.build, &mut join.probe),
             };
             partners.push(partner);
-            joined_recursion(own, number, partners)
+            joined_recursion(own, number, estimates, partners)
         }
         _ => None,
     }
@@ -160,7 +227,7 @@ fn joined_recursion<'a>(
 fn is_counted_as_it_comes(input: &Plan, number: ColumnId) -> bool {
     fn streams(plan: &Plan, number: ColumnId) -> bool {
         match plan {
-            Plan::Apply(apply) => streams(&apply.input, number),
+            Plan::Apply(apply) => apply.needs.is_none() && streams(&apply.input, number),
             Plan::Union(inputs) => inputs.iter().any(|input| streams(input, number)),
             Plan::Join(join) => {
                 join.strategy == Strategy::Broadcast && streams(&join.probe, number)

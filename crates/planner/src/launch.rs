@@ -24,6 +24,7 @@ use self::demand::{CHEAP_WORK, Demand, awaits_filter};
 use crate::adapt::{self, Gate};
 use crate::estimates::Estimates;
 use crate::forecast::{Flow, Forecast};
+use crate::later_rounds::awaits_later_rounds;
 use crate::legality;
 use crate::pipeline::{Cut, Pipeline};
 use crate::plan::{Awaited, Columns, Filling, Join, Origin, Plan, Role, Source};
@@ -100,7 +101,7 @@ impl Planner {
                     ..demand
                 };
                 let mut pipelines = self.prepare(&mut apply.input, below);
-                let is_whole = apply.later_rounds.is_none();
+                let is_whole = !awaits_later_rounds(apply, &self.estimates);
                 if let Some(layout) = &apply.needs
                     && pipelines.first_mut().is_some_and(|it| !(is_whole && it.try_gather(layout)))
                 {

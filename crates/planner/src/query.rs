@@ -93,6 +93,8 @@ pub enum Relation {
     Window {
         input: Box<Relation>,
         window: Window,
+        /// Its first sort key, if that ascends and no call reads a later row.
+        looks_back_by: Option<ColumnId>,
     },
     Unnest {
         input: Box<Relation>,

@@ -44,7 +44,8 @@ fn with_limit(plan: LogicalPlan, rows: i64, is_awaited: bool) -> Result<LogicalP
             map_inputs(plan, |input| with_limit(input, rows, is_awaited))
         }
         LogicalPlan::Window(window) => {
-            let mut reaches = window.window_expr.iter().map(rows_ahead);
+            let mut reaches =
+                window.window_expr.iter().map(|it| rows_ahead(it).filter(|_| has_no_keys(it)));
             let ahead = reaches.try_fold(0, |most, own| Some(own?.max(most)));
             let Some(read) = ahead.and_then(|ahead| rows.checked_add(ahead)) else {
                 return Ok(LogicalPlan::Window(window));
@@ -77,13 +78,20 @@ fn first_of(Window { input, mut window_expr, schema }: Window, rows: i64) -> Res
     project(filter(numbered, vec![col(POSITION).lt_eq(lit(rows))]), columns(&schema))
 }
 
-/// How many later rows a window call reads, if it takes its input as that comes.
+fn has_no_keys(call: &Expr) -> bool {
+    matches!(call.clone().unalias(), Expr::WindowFunction(call)
+        if call.params.partition_by.is_empty() && call.params.order_by.is_empty())
+}
+
+/// Whether a window call reads no row that comes later in its order.
+pub fn looks_only_back(call: &Expr) -> bool {
+    rows_ahead(call).is_some_and(|rows| rows <= 0)
+}
+
+/// How many later rows a window call reads, if that has a bound.
 fn rows_ahead(call: &Expr) -> Option<i64> {
     let Expr::WindowFunction(call) = call.clone().unalias() else { return None };
     let (params, frame) = (&call.params, &call.params.window_frame);
-    if !(params.partition_by.is_empty() && params.order_by.is_empty()) {
-        return None;
-    }
     let count = |value: &ScalarValue| i64::try_from(value.cast_to(&DataType::Int64).ok()?).ok();
     let offset = || params.args.get(1).map_or(Some(1), |offset| count(offset.as_literal()?));
     let ahead = match (call.fun.name(), &frame.end_bound) {

@@ -34,6 +34,8 @@ pub struct Estimates {
     pub filing: Option<Filing>,
     /// The columns that number the rounds of a recursion, whose rows come in that order.
     pub round_numbers: BTreeSet<ColumnId>,
+    /// For the result of a window call that reads no later row: the column that orders its rows.
+    pub looks_back_by: BTreeMap<ColumnId, ColumnId>,
     /// For the keys of a sort under a limit, whether every such sort has no ties.
     pub total_orders: BTreeMap<BTreeSet<ColumnId>, bool>,
     /// By [`TableId`].

@@ -259,7 +259,7 @@ fn yielded(relation: &Relation) -> Vec<ColumnId> {
             let outputs = aggregate.calls.iter().map(|call| call.output);
             aggregate.group().iter().copied().chain(outputs).collect()
         }
-        Relation::Window { input, window } => {
+        Relation::Window { input, window, .. } => {
             yielded(input).into_iter().chain(window.calls.iter().map(|call| call.0)).collect()
         }
         Relation::Unnest { input, lists, .. } => {

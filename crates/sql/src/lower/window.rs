@@ -63,9 +63,14 @@ impl Lowering {
         {
             self.note_equal_ties(window, order, &input.columns);
         }
-        let relation = windows.into_iter().fold(input.with(keys.computed), |input, (window, _)| {
-            Relation::Window { input: Box::new(input), window }
-        });
+        let looks_back = plan.window_expr.iter().all(pivotwell_dialect::looks_only_back);
+        let relation =
+            windows.into_iter().fold(input.with(keys.computed), |input, (window, order)| {
+                let key = order.first().filter(|key| key.asc && looks_back);
+                let looks_back_by =
+                    key.and_then(|it| program::column_id(&it.expr.try_as_col()?.name));
+                Relation::Window { input: Box::new(input), window, looks_back_by }
+            });
         Ok(Node { relation, columns })
     }
 
