@@ -205,3 +205,14 @@ def test_run15_a_limit_ends_a_recursion_past_a_condition_on_lead(ours):
     ours.execute("SET statement_timeout = '3s'")
     sql = f"{ENDLESS} SELECT k FROM (SELECT lead(n) OVER () k FROM r) s WHERE k > 2 LIMIT 1"
     assert ours.execute(sql).fetchall() == [(3,)]
+
+
+@known_issue(
+    "a LIMIT does not end an endless recursion beside a subquery with an unequal correlation",
+    fails_with="57014",
+)
+def test_run16_a_limit_ends_a_recursion_past_a_lookup_of_the_latest_row(ours):
+    ours.execute("SET statement_timeout = '3s'")
+    sql = f"""{ENDLESS} SELECT id
+        FROM r, LATERAL (SELECT id FROM u WHERE id <= n ORDER BY id DESC LIMIT 1) z LIMIT 2"""
+    assert ours.execute(sql).fetchall() == [(1,), (2,)]
