@@ -200,3 +200,21 @@ Not run: the shuffle of 770,000 slices, and `regret.py`, which needs a quiet mac
 
 The simulator played 45,000 new seeds from 72200000, each in all seven ways, of which only 72224789 failed. After its fix it played 28,000 from 72300000,
 of which [one failed](bugs/run9-rows-lost-beside-a-crashing-query.md), as it did before all of this. The aim was 100,000.
+
+### Later runs
+
+These came after [run11](bugs/run11-a-worker-that-only-wakes-for-moments.md) and [run12](bugs/run12-a-minutes-wait-after-a-false-alarm.md) were fixed, with the quick build, under a load of 30 to 60. Every answer was exact.
+
+| Flags, beside `--faults pauses` | Calm, seconds | Under pauses, seconds | % repeated |
+|---|---|---|---|
+| `--workers 5 --memory 512MiB --rows 5000000` | 70 | 77, 91, 84 | 3.1, 7.2, 4.7 |
+| 64 workers, `--cores 0.05 --rows 600000` | 59 | 64, 64, 58 | 2.0, 1.9, 1.2 |
+
+Two of the runs on five missed the benchmark's aim of 1.15 times the calm run.
+
+**800,000 slices,** once, with a release build from before those two fixes, under a load of 30 to 190. Eight workers scanned hard links of one file whose row groups are 200 MiB unpacked, and shuffled the groups.
+One was killed after 690,000 slices and 995 s. The query recomputed 86,753 outputs, ran its other 110,000 slices, and ended exactly 127 s later. The coordinator's peak was 908 MiB.
+
+**The simulator** played 30,000 more seeds from 73000000, each in all eight ways. Only 73008105 failed, by a mistake of the simulator's: it sent a stale request's page to a client that had been refused.
+
+Not run again: 240 workers.

@@ -11,4 +11,6 @@ blocked, or have had 0.1 s of processor time. Those do not count, so a slow list
 
 **Cost.** Each statement takes one more lock. A sudden crowd of blocked statements gets two new sandboxes a core in each 20 to 40 ms.
 
+**Left.** The load of 600 users was not run again, so how long lookups now wait at twice the capacity is not known. A query is still planned before a full queue refuses it.
+
 **Tests.** `test_n18_…` in `tests/bugs/test_overload.py`, and `n18_…` in the gate.
