@@ -44,4 +44,6 @@ derived tables, joins and unions. `price - coalesce(refund, 0)` has one scale wh
 **Cost.** Such a sum has one more `max` of an integer. Any other aggregate, window, key or condition of a shown choice works on plain `numeric`s, as does a sum of `greatest`, or of a choice in a view that hides rows or
 in a materialized query. Parquet and Arrow's decimals still have one scale for a column, which their formats demand.
 
-**Test.** `test_q134_…` in `tests/bugs/test_kept_values.py` has 27 ways to the client. Those in `test_declared_types.py` check the plans.
+**Test.** `test_q134_…` in `tests/bugs/test_kept_values.py` has 28 ways to the client. Those in `test_declared_types.py` check the plans.
+
+The statements' fuzzer then found such a sum over a union failing on the coordinator, since its branches named the two parts differently. They now share the names.

@@ -132,6 +132,7 @@ CHOICES = "(SELECT id, o, coalesce(n, 7) AS k FROM t) z"
         "SELECT id, sum(n) FROM (SELECT id, n FROM t UNION ALL SELECT id, a FROM u) z GROUP BY 1",
         "SELECT id, x FROM t, LATERAL (VALUES (n), (0)) v (x) WHERE id < 3",
         "SELECT id, x FROM t JOIN (VALUES (1, 1.5), (2, 2.25)) v (id, x) USING (id)",
+        "SELECT sum(a) FROM (VALUES (1.5), ((SELECT max(e) FROM unnest(ARRAY[2]) e))) v (a)",
         "SELECT id, x FROM t, unnest(ARRAY[n, 9]) x",
         f"WITH w AS MATERIALIZED (SELECT * FROM {CHOICES}) SELECT a.id, sum(b.k) FROM w a JOIN w b "
         "ON a.k = b.k GROUP BY 1",

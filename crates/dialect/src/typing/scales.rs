@@ -242,6 +242,7 @@ impl Splitter {
         match rows {
             LogicalPlan::Projection(select) => {
                 let parts = self.expr(&select.expr[at], Arc::make_mut(&mut select.input))?;
+                self.added_columns += 1;
                 select.expr.extend(self.as_columns(parts));
             }
             LogicalPlan::Filter(filter) => _ = self.column(at, Arc::make_mut(&mut filter.input))?,
@@ -263,10 +264,14 @@ impl Splitter {
     }
 
     fn union(&mut self, at: usize, node: Union) -> Option<LogicalPlan> {
-        let mut inputs = vec![];
+        let mut split = vec![];
         for mut input in node.inputs.into_iter().map(take) {
-            let mut items = columns(input.schema());
-            let parts = self.column(at, &mut input)?;
+            split.push((columns(input.schema()), self.column(at, &mut input)?, input));
+        }
+        // DataFusion names a union's columns after those of its first input.
+        self.added_columns += 1;
+        let mut inputs = vec![];
+        for (mut items, parts, input) in split {
             items.extend(self.as_columns(parts));
             inputs.push(Arc::new(project(input, items).ok()?));
         }
@@ -276,8 +281,7 @@ impl Splitter {
         union_all(wider, &Keeps::default()).ok()
     }
 
-    fn as_columns(&mut self, parts: Scaled) -> [Expr; 2] {
-        self.added_columns += 1;
+    fn as_columns(&self, parts: Scaled) -> [Expr; 2] {
         let [value, scale] = self.latest_names();
         [parts.value.clone().alias(value), parts.scale().alias(scale)]
     }
