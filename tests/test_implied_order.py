@@ -149,3 +149,11 @@ def test_n7_a_long_series_is_read_in_order(db, chaos, first, step):
     for last in (numbers[-1], first + 10**12 * step):
         assert rows_of(db, sql.format(last) + " LIMIT 3") == expected[:3]
         assert rows_of(db, sql.format(last) + " LIMIT 3 OFFSET 2000") == expected[2000:2003]
+
+
+def test_sql23_a_materialized_query_stores_items_without_their_list(tmp_path):
+    sql = """WITH once AS MATERIALIZED (SELECT generate_series(n, 10000) AS n FROM one)
+        SELECT max(n) FROM once"""
+    with Cluster(tmp_path, workers=2, disk="128MiB") as cluster, cluster.connect() as db:
+        db.execute("CREATE TABLE one AS SELECT 1 AS n")
+        assert rows_of(db, sql) == [(10_000,)]

@@ -243,7 +243,7 @@ fn is_join(mut relation: &Relation) -> bool {
 
 /// Every column that a relation yields.
 #[recursive::recursive]
-fn yielded(relation: &Relation) -> Vec<ColumnId> {
+pub(super) fn yielded(relation: &Relation) -> Vec<ColumnId> {
     match relation {
         Relation::Scan { fields, .. } => fields.iter().map(|field| field.1).collect(),
         Relation::Filter { input, .. }

@@ -21,7 +21,7 @@ use datafusion::logical_expr::{Aggregate, Expr, Join, LogicalPlan, TableScan, Un
 use itertools::Itertools;
 use pivotwell_dialect::computed_once;
 use pivotwell_planner::query::Relation;
-use pivotwell_protocol::ColumnId;
+use pivotwell_protocol::{ColumnId, Value};
 use pivotwell_visit::TreeNode;
 
 use super::scan::projected;
@@ -117,7 +117,7 @@ impl Lowering {
             Some(lowered) => lowered,
             None => {
                 let node = self.lower_unshared(&self.sharing.subplans[subplan].plan.clone())?;
-                self.sharing.relations.push(node.relation);
+                self.sharing.relations.push(only(&node.columns, node.relation));
                 let lowered = (self.sharing.relations.len() - 1, node.columns);
                 self.sharing.subplans[subplan].lowered.insert(lowered).clone()
             }
@@ -128,6 +128,15 @@ impl Lowering {
         let reader = Node { relation: Relation::Shared { index, columns: pairs }, columns };
         self.conform(reader, plan.schema()).map(Some)
     }
+}
+
+/// A shared relation is stored whole, and an `unnest` also yields each list beside each of its items.
+fn only(columns: &[ColumnId], relation: Relation) -> Relation {
+    if super::join::yielded(&relation).iter().all(|it| columns.contains(it)) {
+        return relation;
+    }
+    let columns = columns.iter().sorted().dedup().map(|&id| (id, Value::Column(id)));
+    Relation::Project { input: Box::new(relation), columns: columns.collect() }
 }
 
 type Number = usize;
