@@ -9,6 +9,7 @@
 **Fix.** Each report of an attempt's usage names the joins that have spilled in any of its tries, and its last report has that whatever the outcome. The scheduler journals the first of each join, so a replay has the same log.
 
 **What remains.** Nobody hears of a spill in the last moment before its worker dies or its query ends. To log that, a task would have to wait for the catalog before it spills.
+Such an attempt has given the answer no row: an output is used only after its commit, which carries its spills.
 
 **Cost.** A field more in workers' reports, and a new last variant of the journal's entries. Earlier journals replay as before.
 

@@ -18,3 +18,5 @@ On real processes, 2 of 10 runs then took the trial after the step, since the di
 The simulation's last recovery ends with a proof in 75.8% of the seeds, where it did in 76.1%.
 
 **Tests.** `test_ops41_…` in `tests/bugs/test_trials.py`, and `ops41_…` in `crates/replication/src/history.rs`.
+
+**Second try.** It found [ops52](ops52-a-rehearsal-replaces-a-cluster-that-moved.md).

@@ -95,3 +95,33 @@ def test_ops46_replicas_that_have_moved_recover_a_backup_from_before_an_acceptan
         start_with(cluster, cluster.workers)
         assert run(cluster, RECOVER) == []
         assert run(cluster, NUMBERS) == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("how", ["copied", "renamed"])
+def test_ops52_a_rehearsal_does_not_replace_a_cluster_that_has_moved(tmp_path, how):
+    with started(tmp_path, workers=3) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        backup = back_up(cluster)
+        run(cluster, "INSERT INTO t VALUES (2)")
+        kill_all(cluster)
+        trial = copy_of(backup, tmp_path / "trial", workers=3)
+        for worker in cluster.workers:
+            shutil.copytree(worker.dir, trial.folder / worker.name)
+            (trial.folder / worker.name / "tables/disk").unlink()
+        with trial:
+            run(trial, RECOVER)
+            run(trial, "DROP TABLE t")
+        for worker in cluster.workers:
+            if how == "copied":
+                shutil.copytree(worker.dir.rename(tmp_path / worker.name), worker.dir)
+            else:
+                with_flags(worker, name=f"{worker.name}.new")
+        spare = add_worker(cluster, "spare", trial.workers[0].dir)
+        cluster.restart(cluster.coordinator)
+        await_state(cluster, [spare], AHEAD)
+        for worker in cluster.workers:
+            cluster.restart(worker)
+        await_workers(cluster, 4)
+        assert "have parted" in str(error_of(cluster, RECOVER))
+        assert run(cluster, ACCEPT) == []
+        assert run(cluster, NUMBERS) == [(1,), (2,)]

@@ -135,7 +135,7 @@ impl History {
             Witness::Suspect(last) | Witness::Stranger(last) => is_its(Some(last)),
             other => other == Witness::Empty,
         };
-        let is_awaited = |it: &str| witness(it) == Witness::Unheard && self.set.contains(it);
+        let has_left = |it: &str| witness(it) == Witness::Unheard && !self.set.contains(it);
         let may_have_voted = |it: &str| {
             witness(it).last_commit().is_none_or(|last| !self.was_forced_after(last.revision))
         };
@@ -146,7 +146,7 @@ impl History {
                 true => origin != Origin::Copy || !set.workers().all(is_replaced),
                 false => {
                     self.was_forced_after(catalog.last_revision())
-                        && !set.could_hide_a_commit(|it| !is_listed(it) && !is_awaited(it))
+                        && !set.could_hide_a_commit(|it| is_replaced(it) || has_left(it))
                 }
             };
         let is_unconfirmed = self.was_forced_after(catalog.last_revision())
@@ -309,6 +309,8 @@ mod tests {
         let [own, tried] = [&catalog, &trial].map(|it| it.epochs.last_commit().unwrap());
         for (witnesses, expected) in [
             ([Listed(own); 3], false),
+            ([Suspect(own); 3], false),
+            ([Suspect(tried), Stranger(own), Suspect(own)], false),
             ([Listed(tried), Listed(own), Stranger(own)], false),
             ([Suspect(tried), Unheard, Unheard], false),
             ([Listed(tried), Listed(own), Unheard], true),
