@@ -187,3 +187,17 @@ It now excuses a last refusal for an absent replica, and not for any absent work
 
 Three failures were the checks' own. The proxy leaked connections. ADBC's `executescript` commits what came before it. And an export that had been
 confirmed was held against the `commit()` that failed after it.
+
+### After ops39 to ops52
+
+These ran on the quick build, on a busy machine. The runs of real processes had every fix of these but ops52's.
+
+| Check | Outcome |
+|---|---|
+| The simulation, from seed 3,000,000 | All 100,000 pass, with 547,349 confirmed changes and 1,259,233 answers. 75,715 end with a proof, and 3,703 more with every change and no proof. Each rule that is taken out fails from 8 to 1,389 of 10,000 seeds. Its trials have no replica's name and are never rehearsals, so it does not cover ops40 and ops41. |
+| Real processes under load | 100 of 100 tries, with 1,613 confirmed transactions. Each recovery succeeded at once. |
+| The finders' own reproductions of the 24 bugs of lost data, with their controls, each on the catalog that it was written for | 47 of 48 pass, and so does every reproduction. |
+| What `3936fd77` stored and backed up | `tests/upgrades` passes. |
+
+The one that fails is ops4's control, which also does at `366277be`. It loses the catalog and one of three workers, and expects `RECOVER` to succeed. Since
+[ops26](bugs/ops26-refused-workers-vouch-for-a-backup.md) that fails with 55000 until `ACCEPT`, since the two that are left cannot know that they were not given up.
