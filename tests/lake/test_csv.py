@@ -5,6 +5,7 @@ from decimal import Decimal
 
 import pytest
 
+from tests.bugs import known_issue
 from tests.lake.conftest import assert_fails, create
 
 
@@ -398,8 +399,10 @@ def test_lak11_folders_become_columns(client, name, folder, header):
 
 def test_lak11_a_folders_column_does_not_rename_a_field(client, name, folder):
     folder("day=7/a.csv", b"id,v\n1,100\n")
-    client.execute(create(f"{name} (id INT, day INT)", folder.location, "CSV"))
-    assert client.run(f"SELECT * FROM {name}").rows == [(1, 7)]
+    either = create(f"{name} (id INT, day INT)", folder.location, "CSV")
+    assert_fails(client, either, "22P04", '"day"', "a.csv")
+    client.execute(create(f"{name} (id INT, day INT, v INT)", folder.location, "CSV"))
+    assert client.run(f"SELECT * FROM {name}").rows == [(1, 7, 100)]
     client.execute(f"CREATE TABLE {name}_s (id INT, day INT)")
     assert_fails(client, f"COPY {name}_s FROM '{folder.location}/' (FORMAT csv, HEADER)", "22P04")
 
@@ -449,3 +452,45 @@ def test_n43_unnamed_columns_are_matched_in_their_order(client, name, write, tmp
 def test_n43_a_title_is_not_taken_for_the_header(client, name, write, tmp_path, title):
     write(a=f"{title}depot,region,kind,note\nOSL,north,hub,new\n")
     assert_fails(client, create(name, tmp_path, "CSV"), "22P04", "a.csv", "title")
+
+
+def test_lak18_a_folder_does_not_replace_a_renamed_field(client, name, folder):
+    folder("day=2026-01-01/a.csv", b"ID,Scanned At\n1,2026-01-01 09:30:00\n")
+    assert_fails(client, create(f"{name} (id INT, day TIMESTAMP)", folder.location, "CSV"), "22P04")
+    client.execute(create(f"{name} (parcel INT, day TIMESTAMP)", folder.location, "CSV"))
+    assert client.run(f"SELECT day::text FROM {name}").rows == [("2026-01-01 09:30:00",)]
+
+
+@pytest.mark.parametrize("columns", ["", "(id INT)"])
+def test_lak19_no_table_is_made_of_folders_that_scans_pass_over(client, name, folder, columns):
+    folder("_day=1/a.csv", b"id,_day\n1,1\n")
+    assert_fails(client, create(f"{name} {columns}", folder.location, "CSV"), "42809", "_day=")
+
+
+@known_issue("an ambiguous new CSV column fails queries of others", fails_with="22P02")
+def test_lak20_an_ambiguous_new_column_fails_only_its_readers(client, name, write, tmp_path):
+    write(a="id,r\n1,\n")
+    client.execute(create(name, tmp_path, "CSV"))
+    write(b="id,r,x\n2,,9%\n")
+    assert client.run(f"SELECT sum(id), max(r) FROM {name}").rows == [(3, None)]
+    assert_fails(client, f"SELECT max(x) FROM {name}", "22P02", '"x"', "b.csv")
+
+
+@known_issue("a view of an empty CSV column fails once that gets a type", fails_with="42804")
+def test_lak20_a_view_follows_a_column_that_was_empty(client, name, write, tmp_path):
+    write(a="id,r\n1,\n")
+    client.execute(create(name, tmp_path, "CSV"))
+    client.execute(f"CREATE VIEW {name}_v AS SELECT * FROM {name}")
+    write(b="id,r\n2,9\n")
+    assert client.run(f"SELECT sum(id) FROM {name}_v").rows == [(3,)]
+
+
+@pytest.mark.parametrize("pattern", ["scans{}.dat", "00000{}_0"])
+def test_lak21_an_emptied_file_is_told_by_its_neighbours(client, name, folder, pattern):
+    for number in (0, 1):
+        folder(pattern.format(number), b"v\n1\n")
+    folder("DONE", b"")
+    client.execute(create(name, folder.location, "CSV"))
+    assert client.run(f"SELECT sum(v) FROM {name}").rows == [(2,)]
+    folder(pattern.format(1), b"")
+    assert_fails(client, f"SELECT sum(v) FROM {name}", "22P04", pattern.format(1))

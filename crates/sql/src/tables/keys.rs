@@ -24,7 +24,7 @@ use super::export::{Role, is_unfinished};
 use super::hive::{self, Constants};
 use super::listing_room::FileTally;
 use super::managed;
-use super::search::Search;
+use super::search::{Search, shape_of};
 
 const PAGES_AT_ONCE: usize = 64;
 /// More folders than this are listed one by one only if most of their neighbours are not wanted.
@@ -261,6 +261,10 @@ impl Lister<'_> {
     ) -> Result<Vec<File>> {
         let (mut last_folder, mut files) = ((String::new(), Some(known.clone())), Vec::new());
         let marks = marks_of_folders(&objects);
+        let filled = objects.iter().filter(|it| it.size > 0 && self.search.is_for_csv());
+        let shapes: HashSet<_> = filled.map(|it| shape_of(it.location.as_ref())).collect();
+        let is_named_as_data =
+            |name: &str| self.search.has_extension(name) || shapes.contains(&shape_of(name));
         for object in objects {
             let Some(rest) = object.location.as_ref().strip_prefix(prefix) else { continue };
             let (folder, name) = rest.rsplit_once('/').unwrap_or(("", rest));
@@ -269,8 +273,8 @@ impl Lister<'_> {
             }
             // Some programs mark each folder with an empty object.
             let is_empty = object.size == 0 && !databricks::is_mark(name);
-            let is_mark = is_empty
-                && (!self.search.has_extension(name) || marks.contains(object.location.as_ref()));
+            let is_mark =
+                is_empty && (!is_named_as_data(name) || marks.contains(object.location.as_ref()));
             if let Some(inside) = last_folder.1.as_ref().filter(|_| !is_mark)
                 && self.search.is_data(&|| self.location_of(&format!("{prefix}{folder}")), name)?
             {

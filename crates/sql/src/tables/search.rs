@@ -25,6 +25,12 @@ const UNFINISHED: [&str; 7] =
 /// To read such a file would double rows, and to pass it over might lose some.
 const BACKUPS: [&str; 4] = ["backup", "bak", "old", "orig"];
 
+/// What the names of one writer's files share: their extension, or else all but their digits.
+pub fn shape_of(location: &str) -> String {
+    let name = location.rsplit('/').next().unwrap_or_default();
+    name[name.rfind('.').unwrap_or(0)..].replace(|it: char| it.is_ascii_digit(), "")
+}
+
 pub struct Search {
     /// The format's name, and the extensions of its files.
     format: (&'static str, &'static [&'static str]),
@@ -151,6 +157,10 @@ impl Search {
 
     pub fn refusal(&self, manager: Manager, root: &str) -> Error {
         manager.refusal(root, self.format.0)
+    }
+
+    pub fn is_for_csv(&self) -> bool {
+        self.format.0 == "CSV"
     }
 
     pub fn has_extension(&self, name: &str) -> bool {

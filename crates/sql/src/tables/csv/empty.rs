@@ -2,13 +2,14 @@
 //!
 //! Spark and Hadoop do write such parts, and mark their finished work with `_SUCCESS`.
 
-use std::collections::HashMap;
+use std::cell::LazyCell;
+use std::collections::{HashMap, HashSet};
 
 use pivotwell_protocol::{Error, File, Result, SqlState};
 
 use crate::tables::access::{Place, Places};
 use crate::tables::export::Role;
-use crate::tables::search::Search;
+use crate::tables::search::{Search, shape_of};
 use crate::tables::{databricks, keys, walk};
 
 pub(super) async fn check(
@@ -18,10 +19,21 @@ pub(super) async fn check(
     places: &Places,
 ) -> Result<()> {
     let mut marks = HashMap::new();
-    for file in files.iter().filter(|file| file.size.0 == 0) {
+    let shapes = LazyCell::new(|| {
+        files
+            .iter()
+            .filter(|file| file.size.0 > 0)
+            .map(|it| shape_of(&it.location))
+            .collect::<HashSet<_>>()
+    });
+    let is_data = |file: &&File| {
+        search.has_extension(&file.location) || shapes.contains(&shape_of(&file.location))
+    };
+    // Other empty files are marks, such as `DONE`.
+    let emptied: Vec<_> = files.iter().filter(|file| file.size.0 == 0).filter(is_data).collect();
+    for file in emptied {
         let (mut folder, name) = file.location.rsplit_once('/').unwrap_or_default();
-        // Other empty files are marks, such as `DONE`.
-        if !search.has_extension(name) || databricks::write_id(name).is_some() {
+        if databricks::write_id(name).is_some() {
             continue;
         }
         let finished_ns = loop {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Fields, Schema, SchemaRef};
+use arrow::datatypes::{Field, FieldRef, Fields, Schema, SchemaRef};
 use itertools::Itertools;
 use pivotwell_catalog::TableDefinition;
 use pivotwell_formats::scan::Rules;
@@ -27,19 +27,36 @@ pub(super) fn columns(
     let mut found = hive::infer(files);
     found.retain(|it| !is_in_header(it) && (csv.is_inferred || declared.contains(it.name())));
     let with_every_field = surveys.first().filter(|it| it.names.len() == declared.len());
-    match with_every_field.zip(found.first()) {
-        Some(_) if !csv.header => Ok(Fields::empty()),
-        // A load goes by position, whatever the header says.
-        Some((survey, column)) if table.declared => {
+    let is_renamed =
+        |it: &FieldRef| !is_in_header(it) && found.iter().all(|own| own.name() != it.name());
+    let renames = !table.declared && table.schema.fields().iter().any(is_renamed);
+    let found: Fields = match with_every_field.zip(found.first()) {
+        Some(_) if !csv.header || renames => Fields::empty(),
+        Some((survey, column)) => {
             let (name, location) = (column.name(), &survey.file.location);
             let message =
                 format!("column \"{name}\" may be a field of {location}, or its folder's name");
-            Err(Error::new(SqlState::BAD_COPY_FILE_FORMAT, message).with_hint(
-                "Load each folder by itself to go by position, or insert from an external table.",
-            ))
+            return Err(Error::new(SqlState::BAD_COPY_FILE_FORMAT, message).with_hint(
+                "Make an external table that declares no columns, or all of the header's by their \
+                 own names. To go by position, name each folder by itself.",
+            ));
         }
-        _ => Ok(found.into()),
-    }
+        None => found.into(),
+    };
+    check_are_entered(files, &found).map(|()| found)
+}
+
+/// A scan enters a folder such as `_day=1` only if it gives the table a column.
+fn check_are_entered(files: &[File], in_folders: &Fields) -> Result<()> {
+    let mut names =
+        files.iter().flat_map(|file| file.constants.iter().map(move |it| (file, &it.0)));
+    let hidden = names.find(|(_, name)| name.starts_with('_') && in_folders.find(name).is_none());
+    hidden.map_or(Ok(()), |(file, name)| {
+        let message = format!("{} lies in a hidden folder, {name}=…", file.location);
+        Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message).with_hint(format!(
+            "Rename such folders. If the files lack the column \"{name}\", it is enough to declare it."
+        )))
+    })
 }
 
 pub(super) fn mark(columns: &Schema, in_folders: &Fields) -> SchemaRef {
