@@ -13,3 +13,5 @@
 **Cost.** A query that really does not fit fails 15 s later, and a small one waits about 10 s for the eviction of a large one. Workers send one more kind of failure.
 
 **Tests.** `big4_…` in the stories and in `runtime/src/disk.rs`. `big2_…` there now expects `NoSpace`, and the eviction after 8 s.
+
+**Second try,** by an independent test. The fix held, but was tried only lightly.

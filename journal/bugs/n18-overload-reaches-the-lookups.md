@@ -14,3 +14,5 @@ blocked, or have had 0.1 s of processor time. Those do not count, so a slow list
 **Left.** The load of 600 users was not run again, so how long lookups now wait at twice the capacity is not known. A query is still planned before a full queue refuses it.
 
 **Tests.** `test_n18_…` in `tests/bugs/test_overload.py`, and `n18_…` in the gate.
+
+**Second try,** by an independent test. The fix held, but was tried only lightly.

@@ -14,3 +14,5 @@
 **Left.** As with slow holders, a query does without one worker in sixteen, or one.
 
 **Tests.** `run11_…` in the stories and in `stalls.rs`. `simulate_thrashing` checks the answers beside such a worker.
+
+**Second try,** by an independent test. The fix held under faults.

@@ -11,3 +11,5 @@
 **Cost.** A stall of over twice any earlier one has the rows drawn again.
 
 **Test.** `run12_…` in the stories. The two seeds that led to the wait still pass.
+
+**Second try,** by an independent test. The fix held, but was tried only lightly.

@@ -11,3 +11,5 @@
 **Cost.** For a minute after a worker was lost, a query that fits no disk takes that long to fail.
 
 **Test.** `run14_…` in the simulator's stories.
+
+**Second try,** by an independent test. The fix held, but was tried only lightly.

@@ -27,3 +27,5 @@ since a hot bucket is divided by the hash of whole rows.
 That is so if they include an enforced key without NULLs or all keys of a `GROUP BY`, also through joins that add no copies of a row. Ids that merely happen to differ cannot be known to.
 Breaking every tie by the other columns would cover those too. It was not built, since each top-N would then compare whole rows.
 A query's sort has one more field. The tests are `run5_…` in the planner and in lowering.
+
+**Second try,** by an independent test. The fix held under faults.

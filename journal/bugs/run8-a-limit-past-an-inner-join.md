@@ -19,3 +19,5 @@ or a volatile call is stored whole, and so gets no runtime filter.
 **Left.** An endless recursion that is read twice, or through `DISTINCT`, still runs until it fails with 54000. The manual does not promise those.
 
 **Tests.** `test_run8_…` in `tests/test_early_limits.py`.
+
+**Second try,** by an independent test. Its own cases held. It found [run16](run16-a-limit-beside-an-unequal-correlation.md).
