@@ -152,8 +152,9 @@ def test_n7_a_long_series_is_read_in_order(db, chaos, first, step):
 
 
 def test_sql23_a_materialized_query_stores_items_without_their_list(tmp_path):
-    sql = """WITH once AS MATERIALIZED (SELECT generate_series(n, 10000) AS n FROM one)
+    sql = """WITH once AS MATERIALIZED (SELECT generate_series(n, 30000) AS n FROM one)
         SELECT max(n) FROM once"""
-    with Cluster(tmp_path, workers=2, disk="128MiB") as cluster, cluster.connect() as db:
+    small = Cluster(tmp_path, workers=2, memory="192MiB", disk="64MiB")
+    with small as cluster, cluster.connect() as db:
         db.execute("CREATE TABLE one AS SELECT 1 AS n")
-        assert rows_of(db, sql) == [(10_000,)]
+        assert rows_of(db, sql) == [(30_000,)]

@@ -17,3 +17,5 @@ Ties have one rank, so they are broken as before.
 **Test.** `test_c48_…` in `tests/bugs/test_remainders.py`.
 
 **Fix, of the rest.** Since [sql18](sql18-implied-keys-fill-an-aggregate.md) the aggregate sorts its keys on disk, with groups and filters too. The ranks and their window are gone.
+
+**Second try.** It held in an independent test of these fixes.

@@ -12,3 +12,5 @@ The planner's guess plays no part, so it cannot cut a zone. The same test had se
 **Cost.** None.
 
 **Test.** `test_cli21_…` in `tests/bugs/test_declared_types.py`: twelve first uses, against PostgreSQL.
+
+**Second try.** It held in an independent test of these fixes.

@@ -11,3 +11,5 @@
 **Cost.** The catalog does not list it, and there is no `DROP INDEX`.
 
 **Test.** `test_gap7_…` in `tests/clients/test_python.py`.
+
+**Second try,** by an independent test of this fix. It held. An unknown method and a table's name are accepted, where PostgreSQL refuses.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_gap9_…` in `tests/clients/test_python.py`.
+
+**Second try,** by an independent test of this fix. It held, but a subscript of a union of a quoted constant and `jsonb` is 22000.

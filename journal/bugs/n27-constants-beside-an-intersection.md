@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_n27_…` in `tests/bugs/test_untyped_values.py`.
+
+**Second try,** by an independent test of this fix. It held, but `array_cat('{1}', '{2}')` is still 42883.

@@ -47,3 +47,5 @@ in a materialized query. Parquet and Arrow's decimals still have one scale for a
 **Test.** `test_q134_…` in `tests/bugs/test_kept_values.py` has 28 ways to the client. Those in `test_declared_types.py` check the plans.
 
 The statements' fuzzer then found such a sum over a union failing on the coordinator, since its branches named the two parts differently. They now share the names.
+
+**Second try,** by an independent test of this fix. The zeros held, and the fix had caused sql24.

@@ -20,3 +20,5 @@ to workers, and one item's zone is `UTC` where the other's is `+00:00`.
 **Cost.** That `CASE` has a branch for each different argument.
 
 **Test.** `test_q138_…` in `tests/bugs/test_remainders.py`.
+
+**Second try.** It held in an independent test of these fixes.

@@ -27,3 +27,5 @@ which is not understood gets an error, where it got no rows.
 **Fix, of the wrong answers that were left.** A layout now ends with the names that `CONSTRAINT` gave its keys, and the catalog and Flight SQL show them. Older layouts are read without, and keep the default names.
 A vector that reaches the client through a `*`, a renamed column or a `UNION` is found in the plan, and printed with spaces. The tests are `test_q141_…` in that file, and `q141_…` in the catalog.
 The four missing pieces of the catalog are still clear errors.
+
+**Second try,** by an independent test of this fix. It held, but a vector still prints as an array from a scalar subquery, or when it is renamed and cast to text.

@@ -29,3 +29,5 @@ Breaking every tie by the other columns would cover those too. It was not built,
 A query's sort has one more field. The tests are `run5_…` in the planner and in lowering.
 
 **Second try,** by an independent test. The fix held under faults.
+
+**Second try,** by an independent test of this fix. It held under 27 faults.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_sql14_…` in `tests/bugs/test_items_and_parameters.py`.
+
+**Second try.** It held in an independent test of these fixes.

@@ -11,3 +11,5 @@
 **Cost.** Such a query is sorted.
 
 **Test.** `test_sql15_…` in `tests/bugs/test_items_and_parameters.py`.
+
+**Second try.** It held in an independent test of these fixes.

@@ -11,3 +11,5 @@
 **Cost.** The guard is computed twice.
 
 **Test.** `test_sql16_…` in `tests/bugs/test_items_and_parameters.py`.
+
+**Second try.** It held in an independent test of these fixes.

@@ -11,3 +11,5 @@
 **Cost.** One more `bigint` key.
 
 **Test.** `test_sql17_…` in `tests/bugs/test_items_and_parameters.py`.
+
+**Second try.** It held in an independent test of these fixes.

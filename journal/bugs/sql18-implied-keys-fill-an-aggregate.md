@@ -14,3 +14,5 @@ Two steps were considered and not built: a window that numbers the rows, and an 
 **Cost.** A group that is too large for a row runs again, with a sort on disk. Nothing was timed.
 
 **Test.** `test_sql18_…` in `tests/bugs/test_items_and_parameters.py`.
+
+**Second try,** by an independent test of this fix. It held. In one run each over 8 million rows, on workers that a panic had shrunk, an ordered `string_agg` took 11 s for 2.5 s, and 11 s for 5.6 s.

@@ -11,3 +11,5 @@
 **Cost.** That sort, also for `VALUES` and an array's items.
 
 **Test.** `test_sql19_…` in `tests/test_row_order.py`.
+
+**Second try.** It held in an independent test of these fixes.

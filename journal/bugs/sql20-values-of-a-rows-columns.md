@@ -11,3 +11,5 @@
 **Cost.** The same keys. As through any join, rows that go straight to the client are not sorted.
 
 **Test.** `test_sql20_…` in `tests/test_row_order.py`.
+
+**Second try.** It held in an independent test of these fixes.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_sql21_…` in `tests/bugs/test_untyped_values.py`.
+
+**Second try,** by an independent test of this fix. Its own cases held, and sql26 was found.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_sql22_…` in `tests/bugs/test_kept_values.py`.
+
+**Second try.** It held in an independent test of these fixes.

@@ -149,3 +149,8 @@ def test_q134_a_value_keeps_its_zeros_on_any_way_to_the_client(referee, ours, sq
 def test_sql22_two_keys_of_a_join_without_tables_can_read_one_column(agree):
     agree("""SELECT a, b FROM (VALUES (1.5), (2)) l (a) JOIN (VALUES (2.5, 3), (3, 4.0)) r (b, c)
         ON a + 1 = b AND a * 2 = c ORDER BY 1""")
+
+
+def test_sql24_a_total_of_a_placeholder_is_null(agree):
+    agree("""SELECT id, sum(x), avg(x), sum(x + x), sum(x * n), max(n - x)
+        FROM (SELECT id, n, NULL::numeric AS x FROM t) z GROUP BY 1 ORDER BY 1""")

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.bugs import known_issue
 from tests.bugs.test_declared_types import printed
 from tests.bugs.test_sql import agree, ours, referee, servers
 
@@ -218,3 +219,8 @@ def test_n27_a_quoted_constant_takes_the_type_of_the_other_side(agree, sql):
 @pytest.mark.parametrize("test", ["= ANY", "<> ALL"])
 def test_sql21_an_array_in_brackets_is_still_of_text(agree, test):
     agree(f"SELECT c {test} (((ARRAY['b ', 'b ']))) FROM codes ORDER BY c")
+
+
+@known_issue("sql26: a quoted array in brackets is of text", fails_with="AssertionError")
+def test_sql26_a_quoted_array_in_brackets_takes_the_columns_type(agree):
+    agree("""SELECT c = ANY (('{"b   "}')), c <> ALL ((('{"b "}'))) FROM codes ORDER BY c""")

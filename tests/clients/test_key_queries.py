@@ -74,5 +74,5 @@ def test_q141_a_key_has_the_name_that_it_was_given(agree):
     statistics="SELECT count(*) > 0 FROM pg_stat_user_indexes JOIN pg_index USING (indexrelid)",
     system_column="SELECT tableoid FROM pg_constraint WHERE contype = 'f'",
 )
-def test_rarer_queries_about_keys_are_answered(agree, sql):
+def test_q141_rarer_queries_about_keys_are_answered(agree, sql):
     agree(sql)

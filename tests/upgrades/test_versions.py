@@ -129,26 +129,35 @@ def test_ops28_views_are_upgraded_after_a_recovery_that_was_cut_short(tmp_path):
         assert ask(cluster, "root", "SELECT * FROM subscript")["rows"] == [["1"]]
 
 
-def as_made_and_made_again(symptom: str):
-    as_made = pytest.param(False, marks=known_issue(symptom, fails_with="AssertionError"))
-    return pytest.mark.parametrize("is_made_again", [as_made, True])
+def answer_after_upgrade(version: str, folder: Path, *script: str) -> tuple:
+    with upgraded(version, folder, "sqlite") as (cluster, _), cluster.connect(**ROOT) as db:
+        return [db.execute(it) for it in script][-1].fetchone()
 
 
-@as_made_and_made_again("q4: nothing stored says that the column was computed")
-def test_q4_a_computed_column_of_an_early_version_keeps_every_digit(tmp_path, is_made_again):
-    again = "CREATE OR REPLACE TABLE computed AS SELECT product::numeric AS product FROM computed"
-    with upgraded("2a11e0a", tmp_path, "sqlite") as (cluster, _), cluster.connect(**ROOT) as db:
-        if is_made_again:
-            db.execute(again)
-        db.execute("INSERT INTO computed (product) VALUES (0.75)")
-        assert db.execute("SELECT min(product)::text FROM computed").fetchone() == ("0.75",)
+MORE_DIGITS = [
+    "INSERT INTO computed (product) VALUES (0.75)",
+    "SELECT min(product)::text FROM computed",
+]
+PRECISE = '"of timestamp(6)"'
+KEYS = f"""SELECT count(v)
+    FROM (SELECT v FROM {PRECISE} GROUP BY GROUPING SETS ((v), (v::timestamp(6)))) s"""
 
 
-@as_made_and_made_again("q132: nothing stored says that the column has a precision")
-def test_q132_a_timestamp_of_an_early_version_is_one_key_with_its_cast(tmp_path, is_made_again):
-    table, cast = '"of timestamp(6)"', "v::timestamp(6)"
-    with upgraded("40717ff6", tmp_path, "sqlite") as (cluster, _), cluster.connect(**ROOT) as db:
-        if is_made_again:
-            db.execute(f"CREATE OR REPLACE TABLE {table} AS SELECT {cast} FROM {table}")
-        sets = f"SELECT v FROM {table} GROUP BY GROUPING SETS ((v), ({cast}))"
-        assert db.execute(f"SELECT count(v) FROM ({sets}) s").fetchone() == (2,)
+@known_issue("q4: nothing stored says that the column was computed", fails_with="'0.8'")
+def test_q4_a_computed_column_of_an_early_version_keeps_every_digit(tmp_path):
+    assert answer_after_upgrade("2a11e0a", tmp_path, *MORE_DIGITS) == ("0.75",)
+
+
+def test_q4_so_it_does_once_it_is_made_again(tmp_path):
+    again = "CREATE OR REPLACE TABLE computed AS SELECT product::numeric FROM computed"
+    assert answer_after_upgrade("2a11e0a", tmp_path, again, *MORE_DIGITS) == ("0.75",)
+
+
+@known_issue("q132: nothing stored says that the column has a precision", fails_with=r"\(1,\) ==")
+def test_q132_a_timestamp_of_an_early_version_is_one_key_with_its_cast(tmp_path):
+    assert answer_after_upgrade("40717ff6", tmp_path, KEYS) == (2,)
+
+
+def test_q132_so_it_is_once_it_is_made_again(tmp_path):
+    again = f"CREATE OR REPLACE TABLE {PRECISE} AS SELECT v::timestamp(6) FROM {PRECISE}"
+    assert answer_after_upgrade("40717ff6", tmp_path, again, KEYS) == (2,)

@@ -89,7 +89,7 @@ pub fn add_up_decimals(
 
 /// A `numeric` in two parts.
 struct Scaled {
-    /// A decimal, or a NULL of no type.
+    /// A decimal.
     value: Expr,
     /// The scale of that decimal's type.
     longest: i32,
@@ -101,7 +101,6 @@ impl Scaled {
     /// With many decimals, a decimal could overflow where a plain `numeric` does not.
     fn new(value: Expr, scale: Option<Expr>, rows: &LogicalPlan) -> Option<Self> {
         let longest = match value.get_type(rows.schema()).ok()? {
-            DataType::Null => 0,
             DataType::Decimal128(_, scale) => scale.into(),
             whole if whole.is_integer() => {
                 return Self::new(numbers::to_numeric(value, &whole).ok()?, scale, rows);
@@ -162,7 +161,7 @@ impl Splitter {
             Expr::Alias(alias) => self.expr(&alias.expr, rows),
             Expr::Column(column) => self.column(rows.schema().maybe_index_of_column(column)?, rows),
             Expr::Literal(null, _) if null.is_null() => {
-                Scaled::new(lit(ScalarValue::Null), None, rows)
+                Scaled::new(lit(ScalarValue::Decimal128(None, 1, 0)), None, rows)
             }
             Expr::Literal(constant, _) => {
                 Scaled::new(lit(Number::of_scalar(constant)?.to_scalar().ok()?), None, rows)
