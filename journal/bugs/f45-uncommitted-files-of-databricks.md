@@ -22,3 +22,5 @@ commits folder by folder, and a listing is not one moment, so a query that races
 anywhere without a commit counts nowhere: its files are left out, and those that it replaced are read. If these are gone, the error is 42809. To know of folders that a
 filter rules out, a table with commits is listed whole as well, which is the cost. A listing is still not one moment.
 `test_f45_a_write_counts_once_it_is_committed_in_every_folder` shows it.
+
+**Second try.** The remainder held, on imitated marks. Seen once: a `_started_<id>` at the root, with commits only in partitions, hides the whole write.

@@ -23,3 +23,5 @@ Still text are `9%`, `<0.1`, `(1,200.00)`, `1 200` with a plain space, `9:00`, a
 A number of over 38 digits is a plain `numeric`. A value with a unit that the patterns do not know is still text.
 
 Of 70 more ways to save a sample, `100.75-` and `about 1200.5` still made their column text. They are refused too.
+
+**Second try.** The remainder held for a few forms.

@@ -12,3 +12,5 @@ A new level of folders still adds no column, since a table does not record wheth
 **Cost.** Each coordinator reads each file's first block once for that.
 
 **Test.** `test_lak10_…` in `tests/lake/test_csv.py`.
+
+**Second try.** It found lak20.

@@ -12,3 +12,5 @@ A load that could fill one either by position or from the folder is 22P04.
 **Cost.** A table that was made before gains them only when it is made again. Filters rule out no folder of CSV.
 
 **Test.** `test_lak11_…` in `tests/lake/test_csv.py`.
+
+**Second try.** It found lak18 and lak19. Seen once: a later file's own value wins over its folder's in silence.

@@ -16,3 +16,5 @@ An unknown zone is 0A000, and so is a time before 1900 after Hive's legacy conve
 **Left.** A file without the notes says nothing of its zone. Files of Trino that have the note are moved back too, and none was tried.
 
 **Test.** `test_lak15_…` in `tests/lake/test_writers.py`.
+
+**Second try.** It held in eight zones, on imitated files.

@@ -16,3 +16,5 @@ frame, and the keys are lost for good. Reading such a column is 42804.
 
 **Periods.** January 2026 was read as 672, and loaded into text so. SQL has no such type, and a date would not fit the tables that exist, so reading one is 0A000
 unless its column is declared as an integer. Its bounds rule out nothing, or `month = 202601` would find no row in silence.
+
+**Second try.** It held, for periods. Indexes were not tried.

@@ -12,3 +12,5 @@ what was surveyed are 22P02. Giving it no type at all was rejected, since a rare
 **Cost.** A query that names such a column has new files surveyed first.
 
 **Test.** `test_lak4_…` in `tests/lake/test_csv.py`.
+
+**Second try.** It found lak20 and lak22. Seen once: a column whose first value is `n/a` stays text for good.

@@ -13,3 +13,5 @@
 **Test.** `test_lak6_…` in `tests/lake/test_iceberg.py`.
 
 **On the real writer, after the fix.** A file of fastparquet with a false bound, added by pyiceberg, gave its row.
+
+**Second try.** 342 filters on added files agreed with DuckDB. None had false bounds.

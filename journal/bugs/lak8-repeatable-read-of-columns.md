@@ -11,3 +11,5 @@
 **Cost.** More transactions must be run again.
 
 **Test.** `test_lak8_…` in `tests/lake/test_iceberg.py`.
+
+**Second try.** It held under six changes.

@@ -13,3 +13,5 @@ parts are not judged by their times, since copying a folder reorders those.
 **Cost.** Other empty files must be removed, and `COPY` with `HEADER` refuses one that PostgreSQL would load as no rows. One look for `_SUCCESS` in each folder that has one.
 
 **Test.** `test_led5_…` in `tests/lake/test_csv.py`.
+
+**Second try.** It found lak21.

@@ -11,3 +11,5 @@
 **Cost.** A table that was made before keeps plain text until it is made again.
 
 **Test.** `test_led7_…` in `tests/lake/test_writers.py`.
+
+**Second try.** It held.

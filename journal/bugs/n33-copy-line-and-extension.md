@@ -13,3 +13,5 @@ A statement without `STORED AS` is given a mark, and `Options::format_by_extensi
 **Cost.** A load of CSV casts such values twice. It was not timed.
 
 **Tests.** `test_n33_…` in `tests/lake/test_csv.py` and `tests/bugs/test_harmless_input.py`.
+
+**Second try.** It held.

@@ -16,3 +16,5 @@ The `coalesce` can hold a stored value, which [must not be rounded](q62-a-numeri
 The Java clients [cannot be told](k74-a-batch-without-parameters-runs-once.md) from a driver that loses rows. No fix of these two was tried.
 
 **Tests.** `test_n43_…` in `tests/lake/` and `tests/bugs/test_harmless_input.py`. The one that reads past a title is expected to fail.
+
+**Second try.** It held. The header `id,,` above full rows is refused as a title.

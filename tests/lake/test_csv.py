@@ -494,3 +494,12 @@ def test_lak21_an_emptied_file_is_told_by_its_neighbours(client, name, folder, p
     assert client.run(f"SELECT sum(v) FROM {name}").rows == [(2,)]
     folder(pattern.format(1), b"")
     assert_fails(client, f"SELECT sum(v) FROM {name}", "22P04", pattern.format(1))
+
+
+def test_lak22_a_first_value_fails_no_query_of_other_columns(client, name, write, tmp_path):
+    write(a="toll,id,day\n,1,\n")
+    client.execute(create(name, tmp_path, "CSV"))
+    write(b="toll,id,day\n9,2,2026-01-01\n")
+    for query in ("count(*) FROM {}", "max(id) FROM {}", "id FROM {} WHERE id = 2"):
+        assert client.run(f"SELECT {query.format(name)}").rows == [(2,)]
+    assert client.run(f"SELECT max(toll) FROM {name}").rows == [(9,)]

@@ -204,9 +204,9 @@ impl Cursor {
         };
         let (row_filter, pieces) = (RowFilter::new(&scan, &filters)?, pieces.cloned().collect());
         let reservation = |name| MemoryConsumer::new(name).register(context.memory_pool());
+        let used = |field: &usize| row_filter.reads(*field) || scan.output.contains(field);
         let input = match &scan.source {
             Source::Parquet { files, stored, decoders } => {
-                let used = |field: &usize| row_filter.reads(*field) || scan.output.contains(field);
                 let ahead = Ahead::new(
                     (files.clone(), stored.clone()),
                     pieces,
@@ -218,8 +218,9 @@ impl Cursor {
                 Input::Files(Box::new(ahead), decoders.clone())
             }
             Source::Csv { files, csv, columns, positions, cast } => {
-                let decoder =
-                    Decoder::new(csv.clone(), columns, positions, *cast).map_err(files::fail)?;
+                let decoder = Decoder::new(csv.clone(), columns, positions, *cast)
+                    .map_err(files::fail)?
+                    .using(used);
                 let (files, csv) = (files.clone(), csv.clone());
                 Input::Text(Box::new(Text { files, csv, decoder, pieces, reading: None }))
             }

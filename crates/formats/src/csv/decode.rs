@@ -62,6 +62,12 @@ impl Decoder {
         })
     }
 
+    /// Only these places of the output are `used`. It does not matter if another has no type yet.
+    pub fn using(mut self, used: impl Fn(&usize) -> bool) -> Self {
+        self.rules.iter_mut().enumerate().for_each(|(at, rules)| rules.is_untyped &= used(&at));
+        self
+    }
+
     /// The records that follow are of a file with this header. A part that begins with it need not say.
     pub fn begin(&mut self, header: &[String], file: &File) -> Result<()> {
         if !self.csv.names.is_empty() {
