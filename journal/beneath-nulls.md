@@ -23,4 +23,5 @@ and whoever reads their result blanks it. And `get_field` only has the parent's 
 
 | Without | Outcome |
 |---|---|
-| The blanking of operands and pages | `test_sec1_…` fails: the buffers of 27 queries differ. |
+| The blanking of operands and pages | `test_sec1_…` fails: the buffers of 27 queries differ. One of the eight parts of the test of functions was run too, and passed. |
+| The short list of trusted functions, and the deferral of 0A000 | The drawn views with NaN and infinities all passed, probably since runtime filters dropped the hidden row first. So `test_nor_those_on_which_an_item_fails_…` was added, which hides by `NOT EXISTS`. It fails, as do nine tests of sec4, sec5 and rev5. |

@@ -339,6 +339,26 @@ def test_a_reader_cannot_choose_the_hidden_rows_on_which_a_view_fails(
     assert {it[2:4] for it in worlds[0].values() if it[2:3].isdigit()} <= classes
 
 
+def test_nor_those_on_which_an_item_fails_for_a_rare_value(cluster):
+    worlds = []
+    with (
+        cluster.connect(user="root", password="root") as root,
+        cluster.connect(user="ada", password="ada") as ada,
+    ):
+        for bad in (2, 200000):
+            root.execute("DROP VIEW IF EXISTS v")
+            root.execute(FAILING_TABLES.format(bad=bad))
+            worlds.append({})
+            for item in NOT_FINITE:
+                root.execute(f"""CREATE OR REPLACE VIEW v AS SELECT id, name
+                    FROM (SELECT id, team, {item} AS name FROM people) r
+                    WHERE NOT EXISTS (SELECT 1 FROM shown s WHERE s.team <> r.team);
+                    GRANT SELECT ON v TO ada""")
+                worlds[-1] |= {(item, sql): seen(ada, sql) for sql in SEARCHES[:3]}
+    assert [(*asked, it) for asked, it in worlds[0].items() if worlds[1][asked] != it] == []
+    assert [it for it in worlds[0].values() if not it.startswith("['(")] == []
+
+
 #: For each column, its value in the shown rows and in the first world's masked ones, and then its
 #: value in the second world's masked ones.
 MASKED = {

@@ -13,3 +13,5 @@
 **Cost.** Go programs must write by `tx.Prepare` or `tx.Exec`. A bare Go client's prepared query sees its connection's uncommitted rows. A handle that was prepared inside a transaction still ends with it.
 
 **Test.** `test_cli23_…` in `tests/bugs/test_outcomes.py`.
+
+**Second try.** An independent test found cli32.

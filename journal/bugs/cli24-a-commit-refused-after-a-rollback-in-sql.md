@@ -9,3 +9,5 @@
 **Fix.** A session that began with the block as lost passes over the entries from before it. If the connection breaks a second time before that commit, it is still refused.
 
 **Cost.** None. **Test.** `test_cli24_…` in `tests/bugs/test_flight_reconnections.py`.
+
+**Second try.** It held in an independent test's random load.

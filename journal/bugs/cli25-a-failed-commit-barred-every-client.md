@@ -9,3 +9,5 @@
 **Fix.** Only ADBC's is. The session remembers the failure, so that a rollback which follows succeeds, or repeats the 08007.
 
 **Cost.** None. **Test.** `test_cli25_…` in `tests/bugs/test_outcomes.py`.
+
+**Second try.** It held in an independent test's own scenes.

@@ -14,3 +14,5 @@ and a commit that comes second is refused. The row keeps the last 128. One user'
 **Cost.** One more synced write for each such commit, in the place of a read. It was not timed. The row has no replicas, so a failover that loses it can bring the old answer back.
 
 **Tests.** `test_cli26_…` in `tests/bugs/test_flight_reconnections.py`.
+
+**Second try.** An independent test found cli33.

@@ -9,3 +9,5 @@
 **Fix.** Those that were declared beside it count as older. **Cost.** None.
 
 **Test.** `test_cli27_…` in `tests/bugs/test_outcomes.py`.
+
+**Second try.** It held in an independent test's own scenes. A lead is left: such a cursor is dropped if one inside the transaction has its name.

@@ -11,3 +11,5 @@
 **Cost.** If a coordinator dies in a transaction that has changed nothing, its statements stay `finished`.
 
 **Test.** `test_cli28_…` in `tests/test_history_of_writes.py`.
+
+**Second try.** An independent test only reran these tests, which passed.

@@ -17,3 +17,5 @@ A statement that was prepared just after a missed pass got a needless 25P02 afte
 **Left.** A driver that turns autocommit *off*, misses that pass, and reconnects before its next call, runs a handle from before by itself. This was read, and not seen.
 
 **Test.** `test_cli29_…` in `tests/bugs/test_flight_reconnections.py`.
+
+**Second try.** Transactions stayed whole in an independent test, which found cli34.

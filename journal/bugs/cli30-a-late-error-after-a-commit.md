@@ -9,3 +9,5 @@
 **Fix.** The answer keeps that knowledge, at the coordinator that ran the call. **Cost.** None.
 
 **Test.** `test_cli30_…` in `tests/bugs/test_outcomes.py`.
+
+**Second try.** It held in an independent test's own scenes.

@@ -11,3 +11,5 @@
 **Cost.** One synced write for each ADBC connection, which was not timed. Each now takes one of the 10,000 rows that are kept for a user's latest logins.
 
 **Test.** `test_cli31_…` in `tests/bugs/test_flight_reconnections.py`.
+
+**Second try.** It held in an independent test's random load.

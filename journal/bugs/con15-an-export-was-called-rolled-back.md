@@ -9,3 +9,5 @@
 **Fix.** It is settled as it ends. **Cost.** None.
 
 **Test.** `test_con15_…` in `tests/bugs/test_console_reports.py`, in a browser.
+
+**Second try.** An independent test only reran these tests, which passed.

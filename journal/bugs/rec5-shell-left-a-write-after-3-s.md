@@ -18,3 +18,5 @@ To make such queries unrecoverable would have been simpler, but the shell would 
 **Considered.** A second, patient connection for writes. Cursors and prepared statements would not be in its session.
 
 **Tests.** `test_rec5_…` in `tests/bugs/test_staying_clients.py`.
+
+**Second try.** An independent test only reran these tests, which passed.

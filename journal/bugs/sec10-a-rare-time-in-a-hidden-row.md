@@ -10,3 +10,5 @@ A draft of the fix for [sec11](sec11-a-view-larger-than-the-disks.md) would also
 **Fix.** The scan is [audited](../audited-scans.md) in both kinds of view, for every unit. **Cost.** That page has it.
 
 **Tests.** `test_sec10_…` in `tests/bugs/test_hidden_values.py` and `tests/lake/test_iceberg.py`.
+
+**Second try.** An independent test found sec14.

@@ -9,3 +9,5 @@
 **Fix.** Its scans are [audited](../audited-scans.md), and it is planned like any other. **Cost.** That page has it.
 
 **Test.** `test_sec11_…` in `tests/bugs/test_hidden_values.py`. A first scene passed without the fix, since its 48 MB stayed in memory.
+
+**Second try.** An independent test found sec15.

@@ -10,3 +10,5 @@
 so that the rows of old catalogs, backups and replicas keep their shape, and mean a count of 0.
 
 **Cost.** None. **Test.** `test_sec12_…` in `tests/bugs/test_lock_outs.py`.
+
+**Second try.** It held in an independent test's own scenes. Just after a lock-out, a new login on the same Flight SQL connection got 28000 in 7 of 8 tries.

@@ -9,3 +9,5 @@
 **Fix.** The check itself puts hashes of the verifier and of the token's key into the identity that it returns. Nothing looks them up again.
 
 **Cost.** None. **Test.** `sec13_…` in `crates/coordinator/src/logins.rs` puts the reset between the two.
+
+**Second try.** An independent test only read the change.

@@ -1,5 +1,7 @@
 """What lies beneath a NULL is never read, and no error tells of a row that a view hides."""
 
+import datetime
+
 import duckdb
 import numpy as np
 import psycopg
@@ -160,6 +162,18 @@ def test_n10_nor_does_a_value_that_a_scan_refuses(
     make_external(root, path, f"(team text, pay int, x {declared})" if declared else "")
     below, above = search(root, ada, f"SELECT * FROM outside WHERE {hiding}")
     assert below == above
+
+
+def test_n10_a_view_that_reads_no_checked_column_still_skips_rows(root, ada, tmp_path):
+    path, count = tmp_path / "pay.parquet", 100_000
+    rows = {"id": range(count), "team": ["open"] * count, "day": [datetime.date.min] * count}
+    pq.write_table(pa.table(rows), path)
+    make_external(root, path)
+    grant_view(root, "ids", "SELECT id FROM outside WHERE team = 'open'")
+    assert outcome(ada, "SELECT id FROM ids WHERE id = 7") == [(7,)]
+    [(query,)] = outcome(root, "SELECT max(query_id) FROM system.queries")
+    steps = f"SELECT max(output_rows) FROM system.query_steps WHERE query_id = {query}"
+    assert outcome(root, steps)[0][0] < 1000
 
 
 def test_n10_a_view_of_a_table_with_times_still_skips_rows(root, ada, tmp_path):
