@@ -129,7 +129,6 @@ def test_q5_a_view_of_an_earlier_version_is_held_to_the_columns_that_it_finds(tm
         )
     with contextlib.closing(sqlite3.connect(tmp_path / "catalog.db")) as catalog, catalog:
         catalog.execute("UPDATE views SET reads = '{}', query = replace(query, 'отчёт', 'ОТЧЁТ')")
-        catalog.execute("UPDATE views SET query = replace(query, '/* dialect 2 */ ', '')")
     with Cluster(tmp_path, catalog="sqlite", **SMALL) as cluster, cluster.connect() as connection:
         connection.execute("CREATE OR REPLACE TABLE t AS SELECT y, x FROM t")
         assert connection.execute("SELECT p, q FROM v").fetchall() == [(1, 2)]

@@ -15,3 +15,5 @@ a true acceptance without the others. The same holds if trials' folders replace 
 **Cost.** After an acceptance by disks that are all newer than the catalog, a standby cannot be recovered, and a backup must be restored.
 
 **Tests.** `test_ops40_…` in `tests/bugs/test_trials.py`, and `ops40_…` in `crates/replication/src/history.rs`.
+
+**Second try.** It held in an independent test's own scenes.

@@ -11,3 +11,5 @@
 **Cost.** One more read of that file.
 
 **Tests.** `test_ops42_…` in `tests/bugs/test_histories.py`.
+
+**Second try.** It held in an independent test's own scenes.

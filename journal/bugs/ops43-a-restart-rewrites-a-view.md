@@ -6,7 +6,7 @@
 
 **Cause.** A view that reads no table of the catalog was taken for one whose table the first release had named in lower case.
 
-**Fix.** A view of this version is left alone. An earlier one has its names lowered for a missing relation only if that finds the relation.
+**Fix.** A view has its names lowered for a missing relation only if that finds the relation.
 
 **Cost.** None.
 

@@ -12,3 +12,5 @@ Earlier versions let a retired name come back on a new disk. The upgrade takes t
 **Cost.** The folder stays retired under its new name, until `RESUME`. Otherwise a container's new host name would end a retirement.
 
 **Tests.** `test_ops45_…` in `tests/bugs/test_retirement.py`.
+
+**Second try.** It held in an independent test's own scenes.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_ops46_…` in `tests/bugs/test_trials.py`.
+
+**Second try.** It held for renaming and copying. A replica that was both renamed and emptied is still waited for under its old name, as the hint says.

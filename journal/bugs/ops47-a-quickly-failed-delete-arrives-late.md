@@ -13,3 +13,5 @@
 **Cost.** Such a folder keeps an empty mark until a `COPY` succeeds. The count is the process's, so another export's delete can cause that too.
 
 **Tests.** `test_ops47_…` in `tests/bugs/test_exports.py`.
+
+**Second try.** It held in an independent test's own scenes.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_ops49_…` in `tests/bugs/test_backups.py`.
+
+**Second try.** It held in an independent test's own scenes.

@@ -66,7 +66,7 @@ pub async fn upgrade_views(catalog: &Catalog) -> Result<()> {
         let is_held_by_name = is_held_by_names_of_then(view);
         let is_first_upgrade = is_held_by_name || view.reads.is_empty();
         let is_read_otherwise = !view.query.starts_with(UP_TO_DATE);
-        if !(is_first_upgrade && is_of_earlier_version(view) || is_read_otherwise) {
+        if !(is_first_upgrade || is_read_otherwise) {
             continue;
         }
         let written = relations_of(&view.query);
