@@ -4,8 +4,10 @@
 
 **How it showed.** A `char(4)` of `b` was not found.
 
-**Cause,** by reading. In brackets, the constant becomes a `text[]`.
+**Cause.** A quoted array is read before the place where sql21 dropped the brackets. Dropping them there for constants too changed nothing.
 
-**Open.** Dropping the brackets in `respell`, as for sql21, was built and changed nothing. `syntax/macros.rs` reads a quoted array before that, so they must go there.
+**Fix.** They are dropped where it is read, for both kinds of array.
 
-**Test.** `test_sql26_…` in `tests/bugs/test_untyped_values.py`, expected to fail.
+**Cost.** None.
+
+**Test.** `test_sql26_…` in `tests/bugs/test_untyped_values.py`.

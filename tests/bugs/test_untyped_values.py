@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.bugs import known_issue
 from tests.bugs.test_declared_types import printed
 from tests.bugs.test_sql import agree, ours, referee, servers
 
@@ -221,6 +220,5 @@ def test_sql21_an_array_in_brackets_is_still_of_text(agree, test):
     agree(f"SELECT c {test} (((ARRAY['b ', 'b ']))) FROM codes ORDER BY c")
 
 
-@known_issue("sql26: a quoted array in brackets is of text", fails_with="AssertionError")
 def test_sql26_a_quoted_array_in_brackets_takes_the_columns_type(agree):
     agree("""SELECT c = ANY (('{"b   "}')), c <> ALL ((('{"b "}'))) FROM codes ORDER BY c""")

@@ -49,12 +49,6 @@ const VOLATILE: &[&str] = &["clock_timestamp", "gen_random_uuid", "rand", "rando
 pub fn respell(expr: &mut Expr) -> Result<()> {
     rows::without_keyword(expr);
     super::arrays::close_slices(expr)?;
-    while let Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } = expr
-        && let Expr::Nested(inner) = &mut **right
-        && matches!(**inner, Expr::Nested(_) | Expr::Array(_))
-    {
-        **right = take(inner);
-    }
     leave_untyped(expr);
     widen_positions(expr);
     *expr = match take(expr) {

@@ -90,6 +90,11 @@ pub fn expand(expr: &mut Expr) -> Result<()> {
             None
         }
         Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } => {
+            while let Expr::Nested(inner) = &mut **right
+                && matches!(**inner, Expr::Nested(_) | Expr::Array(_) | Expr::Value(_))
+            {
+                **right = take(inner);
+            }
             if quoted(right).is_some() {
                 read_array(right)?;
                 leave_items_open(right);
