@@ -1,4 +1,4 @@
-# lak20: a new CSV file failed queries that did not read its column (open)
+# lak20: a new CSV file failed queries that did not read its column (partly open)
 
 **Found by.** An independent test of the fixes of files.
 
@@ -7,9 +7,9 @@ Of two files that each add another column, the second is refused as a renaming.
 
 **Cause.** The fixes of lak4 and lak10 infer types as `CREATE` does, and a view records the provisional `text` as a real type.
 
-**Tried.** The ambiguous column was made to join without a type, so as to fail only its readers. A scan of other columns still decoded it and failed, so that was undone.
+**Fixed.** An ambiguous new column joins the table without a type. With the fix of lak22, it fails only the scans that use it.
 
-**Open.** All three. A view would have to record that a column had no type yet, which was not tried. They are clear errors, where lak4 and lak10 were wrong answers, so those fixes stay.
-The tests of the first two are expected to fail.
+**Open.** The view, and the two files. A view would have to record that a column had no type yet, which was not tried. They are clear errors, where lak4 and lak10 were wrong answers, so those fixes stay.
+The view's test is expected to fail.
 
 **Test.** `test_lak20_…` in `tests/lake/test_csv.py`.

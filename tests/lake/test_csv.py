@@ -467,7 +467,6 @@ def test_lak19_no_table_is_made_of_folders_that_scans_pass_over(client, name, fo
     assert_fails(client, create(f"{name} {columns}", folder.location, "CSV"), "42809", "_day=")
 
 
-@known_issue("an ambiguous new CSV column fails queries of others", fails_with="22P02")
 def test_lak20_an_ambiguous_new_column_fails_only_its_readers(client, name, write, tmp_path):
     write(a="id,r\n1,\n")
     client.execute(create(name, tmp_path, "CSV"))

@@ -348,13 +348,16 @@ fn infer(known: Vec<FieldRef>, surveys: &[Survey]) -> Result<SchemaRef> {
     }
     let settled = |at: usize| known.get(at).filter(|it| !Rules::of(it).is_untyped);
     let fields = columns.iter().enumerate().map(|(at, (name, types))| {
-        let rules = Rules { is_untyped: types.is_empty(), ..Rules::default() };
+        let rules = Rules {
+            is_untyped: types.is_empty() || types.obstacle().is_some(),
+            ..Rules::default()
+        };
         settled(at)
             .cloned()
             .unwrap_or_else(|| rules.on(&Field::new(name, types.best(), true)).into())
     });
-    let mut inferred =
-        (0..columns.len()).filter(|&at| settled(at).is_none()).map(|at| &columns[at]);
+    // In a table that exists, such a column fails only the scans that use it.
+    let mut inferred = columns.iter().filter(|_| known.is_empty());
     let schema = Schema::new(fields.collect_vec());
     match inferred.find_map(|(name, types)| Some((name, types.obstacle()?))) {
         Some((name, field)) => Err(ambiguous_type(name, &field, &schema)),
