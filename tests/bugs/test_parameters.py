@@ -425,20 +425,12 @@ def test_k8_nanoseconds_are_kept_or_refused(cluster, both):
             cursor.execute("SELECT ?", fine)
 
 
-NO_ROOM = known_issue(
-    "a numeric(p, s) cannot be NaN, and timestamps end in 294246, not in 294276",
-    fails_with="0A000: .*can be NaN|22008: timestamp out of range",
-)
-
-
 @pytest.mark.parametrize(
     "kind, value",
     [
         ("numeric", "NaN"),
         ("date", "infinity"),
         ("timestamp", "-infinity"),
-        pytest.param("numeric(10, 2)", "NaN", marks=NO_ROOM),
-        pytest.param("timestamp", "294276-12-31 00:00", marks=NO_ROOM),
     ],
 )
 def test_k62_every_value_of_postgres_can_be_stored(both, kind, value):
@@ -447,6 +439,17 @@ def test_k62_every_value_of_postgres_can_be_stored(both, kind, value):
         connection.execute("INSERT INTO k62 VALUES (%s)", [value])
     ours, expected = (rows_of(it.pgconn.exec_(b"SELECT x FROM k62")) for it in both)
     assert ours == expected
+
+
+@known_issue(
+    "a numeric(p, s) cannot be NaN, and timestamps end in 294246, not in 294276",
+    fails_with="0A000: .*can be NaN|22008: timestamp out of range",
+)
+@pytest.mark.parametrize(
+    "kind, value", [("numeric(10, 2)", "NaN"), ("timestamp", "294276-12-31 00:00")]
+)
+def test_k62_so_can_those_for_which_arrow_has_no_room(both, kind, value):
+    test_k62_every_value_of_postgres_can_be_stored(both, kind, value)
 
 
 IN_EACH_SEASON = "SELECT (day + n + time '2:30') AT TIME ZONE %s FROM r, generate_series(0, 800) n"
