@@ -113,4 +113,4 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [What did the correctness fixes cost?](cost-of-the-fixes.md) | Up to 5.7 ms for a small statement, perhaps a tenth of TPC-H's time, and new formats. |
 | [And those since `3936fd77`?](cost-since-3936fd77.md) | Nothing that three runs can tell from noise. |
 | [What did the checks of the later fixes find?](checks-since-3936fd77.md) | Over 50 more bugs, several of them made by the fixes. |
-| [Which work is in history, and not in the product?](unreleased-work.md) | Features, and three commits of fixes that await the whole suite. |
+| [Which work is in history, and not in the product?](unreleased-work.md) | Features and speed work. |

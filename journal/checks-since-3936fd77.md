@@ -2,17 +2,22 @@
 
 ## Failed runs of the suite
 
-Both were on a machine with a load of three times its cores, or more.
+All were on a machine with a load of three times its cores, or more.
 
 | Commit | Failed | Cause |
 |---|---|---|
 | `81e85038` | `all_row_groups_of_a_slice_…`, and p55 in `test_lost_journal.py` | Their scenes depended on their pace. |
 | | The statements' fuzzer | Its `TRUNCATE`. |
 | `3c86ffc3` | The checker's scenario `keys` | A bug of [sto5's fix](bugs/sto5-a-keyed-write-that-never-commits.md). |
-| | `test_a_shuffle_counts_its_rows_bytes_and_peers` | [run10](bugs/run10-a-shuffles-time-is-undercounted.md), which is open. It was also the only failure of a quiet run on `4d93c5f0`. |
+| | `test_a_shuffle_counts_its_rows_bytes_and_peers` | [run10](bugs/run10-a-shuffles-time-is-undercounted.md). It was also the only failure of a quiet run on `4d93c5f0`. |
 | | An expected failure of p41 passed | Not proved. Bounds could skip the lost file, or a copy could reach the disk that was emptied first. The scene now rules out both. |
+| `f60f7d3e` | The build | A missing import. |
+| `844c1bba` | Five of q134's checks of plans, and `test_explain.py` | q134's fix showed an internal name in plans. |
+| | q5 in `test_views.py` | Its forged earlier view kept today's mark, which ops43's fix believes. |
 
-Nobody else has checked the change for run10. That of p41 is [reviewed below](#a-second-reading-of-the-changed-tests).
+`366277be` passed, under a load of 50 to 230.
+
+A second reader found run10's test looser on slow runs, since it leaves out two kinds of thread. That of p41 is [reviewed below](#a-second-reading-of-the-changed-tests).
 
 ## Independent tests
 
@@ -25,12 +30,36 @@ Nobody else has checked the change for run10. That of p41 is [reviewed below](#a
 | The fixes of the catalog and of exports | `3c86ffc3` | ops24 to ops36. 6,769 confirmed inserts outlived 96 losses of the catalog and 26 failovers. |
 | The fixes of SQL and clients: about 25,000 statements | `3c86ffc3` | sql14 to sql18, cli19 to cli22. None of 969 Flight SQL transactions was half committed. |
 | Load and faults: 17 runs, 82,526 statements, 567 faults | `3c86ffc3` | rec22 to rec28 and sto10. The record had no loss, wrong answer or hang. One run failed by rec26, and two as coordinators exited while the catalog's disk failed. |
+| Load and stalls: 11 runs, 20,529 statements, 402 faults | `366277be` | run11, run12, run14, run15, big4, rec29 and rec30. No row was wrong, doubled or lost. |
+| Java, Go and Python clients, and the console | `366277be` | cli23 to cli31, sec12, sec13, con15 and con16. None of 13,139 transactions under 241 faults was lost or partial. |
+| The operator's tools | `366277be` | ops40 to ops51. 10,782 confirmed inserts outlived ten runs under faults. |
+| The fixes of files and of hiding views | `844c1bba` | lak18 to lak22, sec14 and sec15. Five came from the fixes. |
+| The fixes of SQL and of stalls | `844c1bba` | sql24 to sql26, and run16 |
+| The fixes of Flight SQL and of the catalog | `844c1bba` | ops52, and cli32 to cli34. None of 2,013 transactions was split, lost or doubled. |
 
 The reports of ops18, rec14, rec15 and rec18 to rec21 were lost with a machine before anybody had worked on them. They must be found again.
-No fix after `3c86ffc3` has had an independent test, and no fix has been timed.
+No fix after `844c1bba` has had an independent test, nor have lak1, lak3, lak5, lak7, lak9, lak12 to lak14, led2 to led4 and led6.
 
-Readers of the changed tests found these weaker than before: `test_streaming.py` raises `max_spool` to 8 GiB, `test_lost_journal.py` no longer cuts in the middle of a journal,
-s50's warning is untested, and one assertion of p26 cannot fail.
+Leads that nobody has followed, each seen once or twice:
+
+- Two of 24 random histories of an operator stopped with 55000, after all workers were renamed and one disk was emptied.
+- In another, `RECOVER` refused a history of renamed and copied workers as parted, and `ACCEPT` then gave up two confirmed rows.
+- A flipped bit in a worker's `cluster` file makes it exit as another cluster's.
+- A cursor beside a Flight SQL transaction, named like one inside it, is confirmed and dropped.
+
+### Errors under load, by cause
+
+On `3936fd77`, faults caused 1,983 errors in 114,467 statements under 1,018 faults. The run on `366277be` had more faults for each statement, and another mix.
+
+| Cause | Errors on `366277be` |
+|---|---|
+| No connection could be made | 684 |
+| Asked for: a cancel, a timeout, a conflict or a division by zero | 480 |
+| p17 | 84 |
+| n20 | 8 |
+| A page that was lost with its worker and its coordinator | 5 |
+| p18, n23, rec29 | 2 each |
+| rec30, and a 53100 that is probably n21 | 1 each |
 
 ## A second reading of the changed tests
 
