@@ -35,6 +35,8 @@ _DISTINCTS = """SELECT count(DISTINCT n), count(DISTINCT md5(n::text)), sum(DIST
     CASE WHEN i % 7 > 0 THEN i * 7919 % 1000003 END AS n FROM generate_series(1, 150000) s(i)) t"""
 _LISTS = """SELECT sum(length(array_to_string(notes, ''))) FROM
     (SELECT array_agg(l_comment) AS notes FROM lineitem GROUP BY l_partkey) t"""
+_ORDERED = """SELECT count(*), max(md5(notes)) FROM (SELECT string_agg(l_comment, ','
+    ORDER BY l_linenumber) AS notes FROM lineitem GROUP BY l_orderkey) t"""
 
 Times = Iterator[tuple[str, float]]
 
@@ -73,7 +75,7 @@ def tpch(scale: float, out: Path) -> Times:
     with loaded("tpch", scale, out) as database:
         times = {name: warm(database, sql) for name, sql in datasets.queries("tpch").items()}
         yield "tpch", sum(times.values())
-        yield from ((f"tpch_{name}", times[name]) for name in ("01", "02", "17", "20"))
+        yield from ((f"tpch_{name}", times[name]) for name in ("01", "02", "08", "14", "17", "20"))
         yield "range_window", warm(database, _RANGE)
         copies = [
             timed(database, f"COPY lineitem TO '{out}/{n}/' (FORMAT parquet)") for n in range(3)
@@ -102,6 +104,15 @@ def short(scale: float, out: Path) -> Times:
         inserts = [everywhere(f"INSERT INTO notes VALUES ({n})") for n in range(_SHORT + 1)]
         database.check("SELECT n FROM notes")
         yield "inserts", sum(inserts[1:])
+        started = time.perf_counter()
+        for n in range(_SHORT):
+            with flight.connect(database.cluster) as connection, connection.cursor() as cursor:
+                cursor.executescript(f"INSERT INTO notes VALUES ({n})")
+                connection.commit()
+        seconds = time.perf_counter() - started
+        database.oracle.db.execute(f"INSERT INTO notes FROM range({_SHORT})")
+        database.check("SELECT count(*), sum(n) FROM notes")
+        yield "flight_commits", seconds
 
 
 def freight(scale: float, out: Path) -> Times:
@@ -181,6 +192,11 @@ def bulk(scale: float, out: Path) -> Times:
             database.client.execute("DROP TABLE kept")
         yield "store", median(stores)
         yield "lists", warm(database, _LISTS)
+        yield "ordered_texts", warm(database, _ORDERED)
+        database.oracle.db.execute(f"COPY lineitem TO '{out}/lineitem.csv' (HEADER false)")
+        database.client.execute("CREATE TABLE kept AS SELECT * FROM lineitem LIMIT 0")
+        yield "load_csv", timed(database, f"COPY kept FROM '{out}/lineitem.csv' (FORMAT csv)")
+        digest.check(database.client.run(_DIGEST.format("kept")).rows)
         with flight.connect(database.cluster) as connection, connection.cursor() as cursor:
             for _ in range(3):
                 started = time.perf_counter()
