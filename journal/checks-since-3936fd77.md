@@ -13,9 +13,9 @@ All were on a machine with a load of three times its cores, or more.
 | | An expected failure of p41 passed | Not proved. Bounds could skip the lost file, or a copy could reach the disk that was emptied first. The scene now rules out both. |
 | `f60f7d3e` | The build | A missing import. |
 | `844c1bba` | Five of q134's checks of plans, and `test_explain.py` | q134's fix showed an internal name in plans. |
-| | q5 in `test_views.py` | Its forged earlier view kept today's mark, which ops43's fix believes. |
+| | q5 in `test_views.py` | ops43's first fix passed over every view that has today's mark. |
 
-`366277be` passed, under a load of 50 to 230.
+`366277be` passed, under a load of 50 to 230, and so did `f1659985`.
 
 A second reader found run10's test looser on slow runs, since it leaves out two kinds of thread. That of p41 is [reviewed below](#a-second-reading-of-the-changed-tests).
 
@@ -79,7 +79,7 @@ The reader had written none of these changes.
 
 If there is one history and the last recovery gives no proof, the simulation now demands that the catalog has every confirmed change. It excuses the missing proof only if a replica of the final set is away,
 or if the rest of the history was forced and may be a trial's. That excuse is wider than before in one case, which is [ops41](bugs/ops41-a-rehearsed-recovery-replaces-the-catalog.md)'s cost:
-an unconfirmed first commit after a doubtful proof. Nobody else has checked that change.
+an unconfirmed first commit after a doubtful proof. A second reader found it justified, but too wide: `may_be_a_trial` does not check that the history was forced without the replicas. That is still to be narrowed.
 
 Of two bugs of the [unreleased work](unreleased-work.md), one showed here and is [sto11](bugs/sto11-small-files-move-back-and-forth.md). The drain that races its reader had been fixed with
 [run1](bugs/run1-a-reader-is-not-woken.md). Its new test in `test_takeover.py` passed ten times, and was not run without the fix.

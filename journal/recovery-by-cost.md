@@ -217,4 +217,7 @@ One was killed after 690,000 slices and 995 s. The query recomputed 86,753 outpu
 
 **The simulator** played 30,000 more seeds from 73000000, each in all eight ways. Only 73008105 failed, by a mistake of the simulator's: it sent a stale request's page to a client that had been refused.
 
-Not run again: 240 workers.
+**240 workers,** with a hot key and no fault, on `f1659985`, beside a run of the suite. All three runs were exact. They took 68, 69 and 25 s, and repeated 10.6, 13.0 and 6.5% of their work.
+In the first two, healthy workers were called slow or cut off, which is what is left of n41.
+
+    scripts/python -m benchmarks.recovery --workers 240 --cores 0.033 --doubling-peers 420 --memory 768MiB --rows 60000 --mbit-per-second 100 --timeout 420 --calm-runs 3 --faults
