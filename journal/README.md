@@ -111,6 +111,6 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Why did Ballista go?](without-ballista.md) | It supplied only an abort handle. |
 | What did the checks find? | [Runs of the checker, the fuzzers and the simulator](test-runs.md), and of [the independent check](promise-check-runs.md). |
 | [What did the correctness fixes cost?](cost-of-the-fixes.md) | Up to 5.7 ms for a small statement, perhaps a tenth of TPC-H's time, and new formats. |
-| [And those since `3936fd77`?](cost-since-3936fd77.md) | Nothing that three runs can tell from noise. |
+| [And those since `3936fd77`?](cost-since-3936fd77.md) | No slowdown that three runs can tell from noise. An ordered `string_agg` takes 26% less time. |
 | [What did the checks of the later fixes find?](checks-since-3936fd77.md) | Over 50 more bugs, several of them made by the fixes. |
 | [Which work is in history, and not in the product?](unreleased-work.md) | Features and speed work. |
