@@ -198,14 +198,12 @@ impl Catalog {
     }
 
     /// For a term of this process that the roll lacks. Calls `is_over` unless it is a read that goes on.
-    pub fn reopen_or(&self, term: Term, is_over: impl FnOnce() + Send + 'static) {
-        if !self.0.recorder.reads.has(term) {
-            return is_over();
-        }
-        self.record(term, QueryChange::GoesOn, |outcome| {
-            if outcome.is_err_and(|it| it.is_taken_over()) {
-                is_over();
-            }
+    pub fn reopen_or(&self, term: Term, is_over: impl FnOnce(Error) + Send + 'static) {
+        let is_read = self.0.recorder.reads.has(term);
+        self.record(term, QueryChange::GoesOn, move |outcome| match outcome {
+            Err(why) if why.is_taken_over() || why == Error::journal_lost() => is_over(why),
+            _ if !is_read => is_over(Error::taken_over()),
+            _ => {}
         });
     }
 

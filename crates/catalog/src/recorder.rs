@@ -169,7 +169,10 @@ impl Writer {
         for (place, pending) in batch.into_iter().enumerate() {
             match fenced.contains(&place) {
                 true if self.reads.reopen(&self.database, pending.term) => again.push(pending),
-                true => self.tell(pending, Err(Error::taken_over())),
+                true => {
+                    let why = reopening::why_fenced(&self.database, pending.term);
+                    self.tell(pending, Err(why));
+                }
                 false => self.tell(pending, Ok(())),
             }
         }

@@ -367,8 +367,7 @@ impl Rounds {
             match listed.remove(&owned.term) {
                 None => {
                     let (driver, own) = (self.engine.driver.clone(), owned.clone());
-                    self.catalog
-                        .reopen_or(owned.term, move || driver.stop(&own, Error::taken_over()));
+                    self.catalog.reopen_or(owned.term, move |why| driver.stop(&own, why));
                 }
                 Some(query) if query.cancel_requested => self.engine.driver.cancel(owned),
                 Some(_) => {}

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pivotwell_protocol::Term;
+use pivotwell_protocol::{Error, Term};
 
 use super::TIME_BETWEEN_TRIES;
 use crate::{Database, Durability, values};
@@ -45,5 +45,18 @@ impl Reads {
             }
         }
         false
+    }
+}
+
+/// A failover may have ended the row, or taken back its beginning or its takeover. Then nobody has the query.
+pub(super) fn why_fenced(database: &Database, term: Term) -> Error {
+    let sql = "SELECT count(*) FROM queries WHERE query_id = $1
+        AND (epoch > $2 OR epoch = $2 AND coalesce(sqlstate, '') <> '40001')";
+    loop {
+        match database.read(|db| db.value::<u64>(sql, &values![term.query, term.epoch])) {
+            Ok(Some(0)) => return Error::journal_lost(),
+            Err(error) if error.is_catalog_away() => std::thread::sleep(TIME_BETWEEN_TRIES),
+            _ => return Error::taken_over(),
+        }
     }
 }
