@@ -1,7 +1,7 @@
 """Flight SQL clients: ADBC as analysts use it, and bare Flight for what ADBC hides."""
 
 import adbc_driver_flightsql.dbapi as adbc
-from pyarrow import flight
+from pyarrow import flight, schema
 
 from harness.cluster import Cluster
 
@@ -65,6 +65,15 @@ class SqlClient:
 
     def execute(self, prepared: bytes) -> list:
         return self._ask("CommandPreparedStatementQuery", field(1, prepared))
+
+    def update(self, prepared: bytes) -> None:
+        """Runs it by `DoPut`, with no values."""
+        call = command("CommandPreparedStatementUpdate", field(1, prepared))
+        descriptor = flight.FlightDescriptor.for_command(call)
+        writer, reader = self.client.do_put(descriptor, schema([]), self.options)
+        with writer:
+            writer.done_writing()
+            reader.read()
 
     def begin(self) -> bytes:
         return self._act("BeginTransaction", b"")

@@ -92,6 +92,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 |---|---|
 | [How is the PostgreSQL protocol served?](client-protocol.md) | `pgwire`'s messages under our own loop, with rows encoded on several threads. |
 | [How does a Flight SQL answer outlive its connection?](flight-sql.md) | The client says how many rows it has, to any coordinator. |
+| [Which transaction does a prepared statement belong to?](prepared-statements-and-transactions.md) | What changes that is recorded first, unless the client already holds it. |
 | [How is `pg_catalog` answered?](pg-catalog.md) | By our own dialect over stock layouts. A `SELECT` of a table that is always empty is dropped. |
 | [How will names and rights be resolved?](resolver.md) | Once, by ids, denying by default. It is a design, and not built. |
 | [One login for three doors?](logins.md) | Our own SCRAM, and tokens that are signed with a key of each user's. |

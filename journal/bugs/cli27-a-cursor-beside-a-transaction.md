@@ -11,3 +11,5 @@
 **Test.** `test_cli27_…` in `tests/bugs/test_outcomes.py`.
 
 **Second try.** It held in an independent test's own scenes. A lead is left: such a cursor is dropped if one inside the transaction has its name.
+
+**The lead** was true. Such a `DECLARE` is now 42P03, as for any name that the session has in use. It has a test of its own.

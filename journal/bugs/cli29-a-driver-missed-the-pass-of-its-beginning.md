@@ -14,8 +14,9 @@ A statement that was prepared just after a missed pass got a needless 25P02 afte
 
 **Cost.** Those connections must roll back. One that reconnects just after a change to autocommit [is refused too](cli34-a-refusal-after-a-change-to-autocommit.md). A pass may have one more field.
 
-**Left.** A driver that turns autocommit *off*, misses that pass, and reconnects before its next call, runs a handle from before by itself. This was read, and not seen.
+**The rest.** A driver that turned autocommit *off*, missed that pass, and reconnected before its next call, ran a handle from before by itself. With the real driver 8 of 600 connections kept a rolled-back row.
+That beginning [is now recorded](../prepared-statements-and-transactions.md). Of 600 none did, and 12 got 25P02.
 
-**Test.** `test_cli29_…` in `tests/bugs/test_flight_reconnections.py`.
+**Test.** `test_cli29_…` in `tests/bugs/test_flight_reconnections.py` and `test_flight_transactions.py`.
 
 **Second try.** Transactions stayed whole in an independent test, which found cli34.

@@ -7,3 +7,16 @@
 **Cause.** Its calls are those of a driver that has missed the pass of its next transaction. To refuse only once would let that one's next write commit by itself.
 
 **Test.** `test_cli34_…` in `tests/bugs/test_flight_reconnections.py` is expected to fail.
+
+**Narrowed.** ADBC takes no pass from an update, so a loop of `executemany` was refused however long after the change it reconnected. Its first update with autocommit is now recorded, at the cost of one synced write.
+
+**Why the rest has no fix.** To record every beginning would not help. These two send the server the same calls, with the same passes:
+
+| The program | The server gets | Right answer |
+|---|---|---|
+| `set_autocommit(True)`, a break, a write | `EndTransaction`, a break, the write | Commit it |
+| `commit()`, which breaks before its `BeginTransaction` arrives, and a write | The same | Refuse it |
+
+The driver itself has no transaction in either. So one of the two programs must lose. An old handle is refused, since that is what a loop which tries again uses.
+A newly prepared write commits, since otherwise the first program could never write again. The second has had an error from `commit()`, after which it must connect again.
+`test_cli34_…` in `tests/bugs/test_flight_transactions.py` plays the second with the real driver. Its case of a new statement is expected to fail.

@@ -24,3 +24,6 @@ knows to be broken counts as sharing. A record takes one more statement, and a c
 **Left.** A connection that has recorded nothing is not seen from another coordinator, so a setting can still reach it when it reconnects.
 
 **Second try.** An independent test found [cli24](cli24-a-commit-refused-after-a-rollback-in-sql.md), and did not rerun the first case.
+
+**A `COMMIT` in SQL** skipped the check of `EndTransaction`, and committed one connection's half. It now makes the same check. What cli24 passes over is therefore carried in the pass,
+since a program that only ever ends its blocks in SQL keeps one id over many reconnections. The tests are in `tests/bugs/test_flight_transactions.py`.

@@ -502,12 +502,10 @@ def test_cli32_gos_earlier_statement_does_not_run_outside_its_lost_transaction(d
     use_gos_handle_after_a_cut(db, proxy, sql, "ada", "x")
 
 
-@known_issue("nothing links the sessions of a client without a login", fails_with="DID NOT RAISE")
 def test_cli32_nor_does_it_without_a_login(db, proxy):
     use_gos_handle_after_a_cut(db, proxy, "INSERT INTO t VALUES (3)")
 
 
-@known_issue("a rollback succeeds after a commit in SQL and a cut", fails_with="DID NOT RAISE")
 def test_cli33_nor_is_a_commit_in_sql_called_rolled_back(db, proxy):
     client = Bare(proxy)
     client.run("INSERT INTO t VALUES (2); COMMIT", transaction := client.begin())
@@ -530,7 +528,6 @@ def test_cli34_a_driver_that_changed_to_autocommit_may_write_after_a_reconnectio
     driver.execute(insert)
 
 
-@known_issue("at a failover a driver's query gets 55006", fails_with="55006", strict=False)
 def test_rec29_a_driver_gets_its_answer_or_40001_at_a_failover(tmp_path):
     with Cluster(tmp_path, workers=3, slots=1, coordinators=2, catalog="postgres") as cluster:
         client = flight.connect(f"grpc://{cluster.addresses['flight']}")

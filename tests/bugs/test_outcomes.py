@@ -180,6 +180,16 @@ def test_cli27_a_cursor_that_is_declared_beside_a_transaction_outlasts_it(cluste
     assert client.run("FETCH 2 FROM h") == [3, 4]
 
 
+def test_cli27_nor_does_it_take_the_name_of_one_inside(cluster):
+    client = SqlClient(cluster.addresses["flight"], "ada", "x")
+    client.run("DECLARE h CURSOR FOR SELECT 1", transaction := client.begin())
+    beside = "DECLARE h CURSOR WITH HOLD FOR SELECT 2"
+    assert told(client.run, beside) == "42P03"
+    assert client.run("FETCH 1 FROM h", transaction) == [1]
+    client.end(transaction, commit=True)
+    assert client.run(f"{beside}; FETCH 1 FROM h") == [2]
+
+
 def test_cli5_a_setting_beside_a_transaction_outlasts_its_rollback(cluster):
     client = SqlClient(cluster.addresses["flight"], "ada", "x")
     transaction = client.begin()

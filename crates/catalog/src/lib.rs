@@ -61,7 +61,7 @@ pub use manifests::{
     Rounding, SignOfLife, disks_changed, is_uncommitted,
 };
 pub use ownership::{Coordinator, DISTINCT_IDS, LEASE, Member, Roll, Unfinished};
-pub use passes::RecordedPasses;
+pub use passes::{RecordedPasses, shared_session};
 pub use recorder::QueryChange;
 pub use replica_records::{ReplicaContents, ReplicaRecord};
 pub use replica_set::RecordedSet;

@@ -3,6 +3,8 @@
 //! These rows have no replicas, so a restore or a failover can take them back. A reader is therefore
 //! also told what it needs to judge whether a row may be missing or old.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use crate::home::COPY;
@@ -21,6 +23,11 @@ pub struct RecordedPasses {
     pub continuity: String,
     /// The user's rows from before this time, in microseconds, may have been deleted for lack of room.
     pub forgotten_before: Option<i64>,
+}
+
+/// The id of the row that all of a user's clients without a pass share. It is never deleted.
+pub fn shared_session(user: &str) -> i64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(user).cast_signed()
 }
 
 impl Catalog {
@@ -44,9 +51,10 @@ impl Catalog {
             let sql = "UPDATE passes SET carried = $2 WHERE session_id = $1";
             db.execute(sql, &values![session, text])?;
             let sql = format!(
-                "DELETE FROM passes WHERE user_name = $1 AND recorded_at < ({OLDEST_KEPT})"
+                "DELETE FROM passes WHERE user_name = $1 AND session_id <> $3
+                 AND recorded_at < ({OLDEST_KEPT})"
             );
-            db.execute(&sql, &values![user, MOST_OF_A_USER]).map(|_| value)
+            db.execute(&sql, &values![user, MOST_OF_A_USER, shared_session(user)]).map(|_| value)
         })
     }
 

@@ -114,6 +114,8 @@ pub struct Session {
     may_lack_block: bool,
     cursors: HashMap<String, Cursor>,
     cursors_declared: u64,
+    /// The names of those whose block has been set aside.
+    cursors_aside: Vec<String>,
     /// The portal that the statement at hand reads as a cursor.
     lent: Option<(String, Answer)>,
     /// Its client follows a query to another coordinator.
@@ -199,6 +201,7 @@ impl Session {
             may_lack_block: false,
             cursors,
             cursors_declared: 0,
+            cursors_aside: Vec::new(),
             lent: None,
             resumable,
             prepared,

@@ -37,7 +37,7 @@ impl Session {
     }
 
     pub(super) fn check_declare(&self, name: &str, hold: bool) -> Result<()> {
-        if self.cursors.contains_key(name) {
+        if self.cursors.contains_key(name) || self.cursors_aside.iter().any(|it| it == name) {
             let message = format!("cursor \"{name}\" already exists");
             return Err(Error::new(SqlState::DUPLICATE_CURSOR, message));
         }

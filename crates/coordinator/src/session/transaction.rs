@@ -203,6 +203,10 @@ impl Statement {
         )
     }
 
+    pub fn is_rollback(&self) -> bool {
+        matches!(self.command, Command::Transaction(Control::End { commit: false, .. }))
+    }
+
     pub fn is_commit(&self) -> bool {
         matches!(self.command, Command::Transaction(Control::End { commit: true, .. }))
     }

@@ -19,6 +19,7 @@ use super::call::Call;
 use super::contract::{INTERRUPT, PROGRESS, Position, REMIND, ResultId, malformed};
 use super::flight_session::FlightSession;
 use super::options;
+use super::pass::Mode;
 use super::prepared::Prepared;
 use super::service::Service;
 use super::transactions::{self, Scope};
@@ -47,16 +48,28 @@ impl Service {
                 let request: ActionCreatePreparedStatementRequest = unpack(body)?;
                 let scope = Scope::of(request.transaction_id.as_deref());
                 self.note_named(scope);
-                let outlives_it = self.client.is_adbc() && self.client.pass_has_transaction;
-                let transaction = request.transaction_id.filter(|_| !outlives_it);
-                let prepared = Prepared { transaction, ..Prepared::new(&request.query) };
-                let created = prepared.created(flight_session, self.client, scope).await;
-                pack(&flight_session.failing_in(scope, created).await?)
+                let (client, record) = (self.client, &flight_session.record);
+                let is_unnamed = matches!(scope, Scope::Unnamed);
+                if client.is_adbc() && is_unnamed {
+                    transactions::forget_inherited_block(flight_session).await;
+                }
+                let mut prepared = Prepared::new(&request.query);
+                if client.adbc_pass().is_none() {
+                    prepared.transaction = request.transaction_id;
+                }
+                if client.may_omit_transaction() && is_unnamed {
+                    prepared.origin = Some(record.handle_origin().await);
+                }
+                let creating = async {
+                    let created = prepared.created(flight_session, client, scope).await?;
+                    let left = if is_unnamed { Mode::InBlock } else { Mode::Autocommit };
+                    record.leave_mode(client, left).await.map(|()| created)
+                };
+                pack(&flight_session.failing_in(scope, creating.await).await?)
             }
             "ClosePreparedStatement" => return Ok(None),
             "BeginTransaction" => {
-                let transaction_id =
-                    transactions::begin(flight_session, self.client.is_adbc()).await?;
+                let transaction_id = transactions::begin(flight_session, self.client).await?;
                 pack(&ActionBeginTransactionResult { transaction_id })
             }
             "EndTransaction" => {
@@ -67,9 +80,10 @@ impl Service {
                     }
                     action => action == EndTransaction::Commit,
                 };
-                flight_session.may_be_in_block.store(false, Relaxed);
+                flight_session.note_block_known();
                 self.notes.ends_transaction.store(true, Relaxed);
-                let (call, id) = (self.call(Scope::Open, true), &request.transaction_id);
+                let call = Call { is_decided: true, ..self.call(Scope::Open, true) };
+                let id = &request.transaction_id;
                 transactions::end(flight_session, call, id, commit, self.client).await?;
                 return Ok(None);
             }
@@ -133,7 +147,8 @@ impl Service {
 }
 
 async fn run(flight_session: &Arc<FlightSession>, sql: &str) -> Result<()> {
-    flight_session.update(sql.into(), vec![Vec::new()], Call::default()).await.map(drop)
+    let call = Call { is_decided: true, ..Call::default() };
+    flight_session.update(sql.into(), vec![Vec::new()], call).await.map(drop)
 }
 
 fn unpack<M: ProstMessageExt>(body: Bytes) -> Result<M> {

@@ -15,7 +15,7 @@ use super::contract::malformed;
 use super::flight_session::Turn;
 use super::pages::{client_schema, paginate};
 use super::results::roundings_of;
-use super::transactions::{Scope, already_open};
+use super::transactions::{Scope, already_open, check_end_in_sql};
 
 /// What a call's reply depends on, besides its outcome.
 #[derive(Default)]
@@ -35,6 +35,8 @@ pub struct Notes {
 pub struct Call {
     pub restrictions: Restrictions,
     pub scope: Scope,
+    /// It ends a driver's block whose ending needs no further record.
+    pub is_decided: bool,
     pub notes: Arc<Notes>,
 }
 
@@ -183,7 +185,27 @@ impl Call {
             let loses_changes =
                 statement.is_commit() && session.has_failed() && session.has_uncommitted_changes();
             self.note_effects(session);
-            outcome = session.execute(statement, parameters.clone(), is_last).await?;
+            let drivers_block = session.drivers_block();
+            let has_pass = !self.restrictions.is_stateless;
+            if let Some(id) = drivers_block.filter(|_| !self.is_decided)
+                && let Err(error) = check_end_in_sql(session, id, statement, has_pass).await
+            {
+                session.forget_block().await;
+                session.begin_for_driver(id);
+                return Err(error);
+            }
+            let commits = statement.is_commit() && session.has_uncommitted_changes();
+            session
+                .flight_session
+                .has_sent_commit
+                .store(commits && drivers_block.is_none(), Relaxed);
+            let executed = session.execute(statement, parameters.clone(), is_last).await;
+            if drivers_block.is_some()
+                && executed.as_ref().err().is_none_or(|it| commits && !it.is_in_doubt())
+            {
+                session.flight_session.record.note_outcome_known().await;
+            }
+            outcome = executed?;
             // Flight SQL has no tag by which to say so.
             if loses_changes {
                 let message = "the transaction had failed, and was rolled back";

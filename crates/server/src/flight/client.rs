@@ -14,7 +14,7 @@ use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::contract::USER_HEADER;
 use super::flight_session::Turn;
-use super::pass::Carried;
+use super::pass::{Carried, Correction};
 
 /// Arrow's JDBC driver always returns cookies. The other Java clients do not, unless set up to.
 const PROBE_COOKIE: &str = "pivotwell-cookies=on";
@@ -39,8 +39,7 @@ pub struct Client {
     returns_cookies: bool,
     /// Without a pass, its next connection cannot be told from a new client's.
     pub has_pass: bool,
-    /// Whether the pass is from a reply inside a transaction, or from its end.
-    pub pass_has_transaction: bool,
+    pass: Option<Correction>,
 }
 
 /// What the statements of one call may not do.
@@ -71,11 +70,9 @@ impl Client {
             _ if agent.contains("tonic") && headers.contains_key(USER_HEADER) => Library::Shell,
             _ => Library::Other,
         };
-        let pass_has_transaction =
-            pass.is_some_and(|it| it.transaction.is_some() || it.may_be_in_block);
         let mut cookies = headers.get_all(COOKIE).iter().filter_map(|it| it.to_str().ok());
         let returns_cookies = cookies.any(|it| it.contains(PROBE_COOKIE));
-        Self { library, returns_cookies, has_pass: pass.is_some(), pass_has_transaction }
+        Self { library, returns_cookies, has_pass: pass.is_some(), pass: pass.map(Correction::of) }
     }
 
     /// Lets the next call show whether an unnamed Java client can be the JDBC driver.
@@ -104,6 +101,10 @@ impl Client {
     /// was prepared.
     pub fn is_adbc(self) -> bool {
         self.library == Library::Adbc
+    }
+
+    pub fn adbc_pass(self) -> Option<Correction> {
+        self.pass.filter(|_| self.is_adbc())
     }
 
     /// Go's `tx.Stmt` means a statement to run in a transaction that its handle does not name.

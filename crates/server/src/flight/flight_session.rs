@@ -31,7 +31,7 @@ pub struct FlightSession {
     pub identity: Identity,
     pub activity: Arc<Activity>,
     pub account: Arc<Account>,
-    server: Server,
+    pub server: Server,
     session: Arc<tokio::sync::Mutex<Session>>,
     /// What other calls ask of the session while a statement holds it.
     latest: Mutex<(Interrupt, LatestQuery)>,
@@ -40,6 +40,10 @@ pub struct FlightSession {
     pub is_uninformed: AtomicBool,
     /// See [`Carried::may_be_in_block`]. It holds until a call shows whether the client is.
     pub may_be_in_block: AtomicBool,
+    /// A call has shown that the client has no block from an earlier session.
+    pub knows_block: AtomicBool,
+    /// See [`Carried::has_sent_commit`].
+    pub has_sent_commit: AtomicBool,
     /// As the last call left them.
     left: Mutex<(Carried, Tables, ArrowNumeric)>,
     pub record: Record,
@@ -53,7 +57,7 @@ pub struct FlightSession {
 /// The session, while one call has it.
 pub struct Turn {
     session: OwnedMutexGuard<Session>,
-    flight_session: Arc<FlightSession>,
+    pub flight_session: Arc<FlightSession>,
     /// A driver's block of which the call is no part.
     aside: Option<Aside>,
 }
@@ -109,7 +113,7 @@ impl FlightSession {
         let mut session = Session::new(engine.clone(), identity.clone(), at_startup)?;
         (session.sends_arrow, session.tries_others) = (true, client.tries_others());
         let is_uninformed = carried.is_uninformed.into();
-        let may_be_in_block = (carried.may_be_in_block && carried.transaction.is_none()).into();
+        let may_be_in_block = (carried.may_be_in_block && !carried.is_in_drivers_block()).into();
         carried.restore(&mut session)?;
         let left =
             Mutex::new((Carried::of(&session), session.tables().clone(), session.arrow_numeric()));
@@ -126,6 +130,8 @@ impl FlightSession {
             transaction_ids: Ids::new().into(),
             is_uninformed,
             may_be_in_block,
+            knows_block: false.into(),
+            has_sent_commit: false.into(),
             left,
             record,
             headers,
@@ -168,7 +174,15 @@ impl FlightSession {
         let headers = self.headers.lock().clone();
         let is_uninformed = self.is_uninformed.load(Relaxed);
         let may_be_in_block = self.may_be_in_block.load(Relaxed);
-        Carried { headers, is_uninformed, may_be_in_block, ..self.left.lock().0.clone() }
+        let has_sent_commit = self.has_sent_commit.load(Relaxed);
+        let left = self.left.lock().0.clone();
+        Carried { headers, is_uninformed, may_be_in_block, has_sent_commit, ..left }
+    }
+
+    /// For a call that begins or ends a block, or that would name one if its client had any.
+    pub fn note_block_known(&self) {
+        self.may_be_in_block.store(false, Relaxed);
+        self.knows_block.store(true, Relaxed);
     }
 
     pub fn in_transaction(&self) -> bool {

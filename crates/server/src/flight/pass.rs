@@ -8,6 +8,8 @@
 //! catalog, where the next session looks for something newer. So is the first change in a driver's
 //! transaction, whose commit thus rests on no order of replies.
 
+mod beginnings;
+mod endings;
 mod record;
 mod register;
 
@@ -18,9 +20,10 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
+pub use beginnings::{Correction, HandleOrigin, HasBlock, Mode};
+pub use endings::{EndRequest, Ending};
 use pivotwell_coordinator::session::{Remains, Session, lost_transaction};
 pub use record::{Record, ShownPasses};
-pub use register::Ending;
 
 /// More would not fit in a header.
 const MAX_SETTINGS_BYTES: usize = 2048;
@@ -34,6 +37,7 @@ const OBEYED_HEADER: &str = "obeyed header ";
 const FIRST_VALUES: &str = "first values";
 const UNINFORMED: &str = "not told of transactions";
 const MAY_BE_IN_BLOCK: &str = "may have begun a transaction";
+const HAS_SENT_COMMIT: &str = "has sent a commit";
 const VERSION: &str = "pass version";
 
 /// Where a pass stands among the records of its login.
@@ -50,6 +54,10 @@ pub struct Version {
     continuity: String,
     /// In microseconds.
     issued_at: i64,
+    /// The changes that so many records tell of were lost, and their block had to be rolled back.
+    undone: u64,
+    /// See [`endings::Endings::decide`].
+    endings_heard: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -66,6 +74,8 @@ pub struct Carried {
     pub is_uninformed: bool,
     /// The pass is from the end of a block. The client may have begun the next, and missed that pass.
     pub may_be_in_block: bool,
+    /// The last statement was the `COMMIT` of a block of SQL with changes.
+    pub has_sent_commit: bool,
     /// The open block, with the id by which the client knows it.
     pub transaction: Option<(u64, Remains)>,
     /// That block has changes in this very session. No pass carries this.
@@ -101,7 +111,7 @@ impl Carried {
             && block(self) == block(other)
     }
 
-    fn is_in_drivers_block(&self) -> bool {
+    pub fn is_in_drivers_block(&self) -> bool {
         self.transaction.as_ref().is_some_and(|(_, remains)| remains.is_drivers())
     }
 
@@ -119,6 +129,8 @@ impl Carried {
         }
         if let Some((id, remains)) = self.transaction {
             session.take_over(id, remains)?;
+        } else if self.has_sent_commit {
+            session.doubt_last_commit();
         }
         if self.has_lost_settings {
             session.tell_of_loss(lost_settings(session.has_uncommitted_changes()));
@@ -153,6 +165,7 @@ impl Carried {
         }
         pairs.extend(self.is_uninformed.then(|| (UNINFORMED.into(), String::new())));
         pairs.extend(self.may_be_in_block.then(|| (MAY_BE_IN_BLOCK.into(), String::new())));
+        pairs.extend(self.has_sent_commit.then(|| (HAS_SENT_COMMIT.into(), String::new())));
         pairs.push((VERSION.into(), serde_json::to_string(&self.version).unwrap_or_default()));
         URL_SAFE_NO_PAD.encode(serde_json::to_vec(&pairs).unwrap_or_default())
     }
@@ -165,6 +178,7 @@ impl Carried {
             match &*name {
                 TOO_LONG => carried.has_lost_settings = true,
                 MAY_BE_IN_BLOCK => carried.may_be_in_block = true,
+                HAS_SENT_COMMIT => carried.has_sent_commit = true,
                 UNINFORMED => carried.is_uninformed = true,
                 TRANSACTION => carried.transaction = Some(serde_json::from_str(&value).ok()?),
                 FIRST_VALUES => carried.first_values = Some(serde_json::from_str(&value).ok()?),

@@ -15,11 +15,12 @@ use super::contract::malformed;
 use super::flight_session::{FlightSession, Turn};
 use super::pages::{client_schema, schema_bytes};
 use super::parameters;
+use super::pass::HandleOrigin;
 use super::stand_ins::OwnType;
 use super::transactions::Scope;
 use pivotwell_coordinator::blocking::blocking;
 use pivotwell_coordinator::memory::bounded;
-use pivotwell_coordinator::session::{Description, Parameter};
+use pivotwell_coordinator::session::{Description, Parameter, Statement};
 
 #[derive(Clone, Message)]
 pub struct Prepared {
@@ -27,13 +28,15 @@ pub struct Prepared {
     pub sql: String,
     #[prost(message, repeated, tag = "2")]
     pub values: Vec<FlightData>,
-    /// The transaction that it was prepared in, and runs in. For ADBC, only if its pass does not know
-    /// of that: after a reconnection the statement then fails, and does not commit by itself.
+    /// The transaction that it was prepared in, and runs in. ADBC's passes tell of that instead.
     #[prost(bytes = "bytes", optional, tag = "3")]
     pub transaction: Option<Bytes>,
     /// Of each parameter.
     #[prost(enumeration = "OwnType", repeated, tag = "4")]
     pub own_types: Vec<i32>,
+    /// Only Go's handles that name no transaction have one.
+    #[prost(message, optional, tag = "5")]
+    pub origin: Option<HandleOrigin>,
 }
 
 impl Prepared {
@@ -93,7 +96,11 @@ impl Prepared {
     ) -> Result<Description> {
         let (sql, bound) = (self.sql.clone(), self.only_run().await?);
         let work = |session: Turn| async move {
-            let [statement] = &session.parse_with_marks(&sql).await?[..] else {
+            let statements = session.parse_with_marks(&sql).await?;
+            if statements.iter().any(Statement::is_transactional_write) {
+                session.flight_session.record.note_prepared_write().await;
+            }
+            let [statement] = &statements[..] else {
                 return Ok(Description { parameters: Vec::new(), columns: None });
             };
             let mut declared: Vec<_> = bound.iter().map(Parameter::as_null).collect();

@@ -25,6 +25,7 @@ use super::client::Client;
 use super::contract::{Position, ResultId, malformed, status};
 use super::flight_session::FlightSession;
 use super::pages::{client_schema, message, schema_bytes, schema_message};
+use super::pass::HasBlock;
 use super::prepared::{Prepared, no_columns};
 use super::results::{Confirmations, Delivery, Start};
 use super::stand_ins::OwnType;
@@ -79,7 +80,7 @@ impl Service {
             return complete(schema_bytes(batch.schema_ref())?, vec![endpoint]);
         };
         self.may_change_session();
-        let call = self.call_of(&command, &prepared);
+        let call = self.call_of(&command, &prepared).await?;
         let values = self.flight_session.failing_in(call.scope, prepared.only_run().await).await?;
         let (Ran { outcome, numeric, has_committed }, interrupt) =
             self.flight_session.run(prepared.sql, values, call).await?;
@@ -117,11 +118,12 @@ impl Service {
                 .client
                 .restrictions(is_unlike_jdbc, self.flight_session.is_uninformed.load(Relaxed)),
             scope,
+            is_decided: false,
             notes: self.notes.clone(),
         }
     }
 
-    fn call_of(&self, command: &Command, prepared: &Prepared) -> Call {
+    async fn call_of(&self, command: &Command, prepared: &Prepared) -> Result<Call> {
         use Command::{CommandStatementQuery, CommandStatementUpdate};
         let is_unprepared = matches!(command, CommandStatementQuery(_) | CommandStatementUpdate(_));
         let scope = Scope::of(prepared.transaction.as_deref());
@@ -129,13 +131,8 @@ impl Service {
             self.note_named(scope);
         }
         let scope = match scope {
-            scope if is_unprepared || !self.client.is_adbc() => scope,
-            // Its passes tell a new session of its block, so the handle need not.
-            _ if self.client.pass_has_transaction => Scope::Open,
-            Scope::Named(id) if !self.flight_session.transaction_ids.lock().contains(id) => {
-                Scope::Named(id)
-            }
-            _ => Scope::Open,
+            Scope::Unnamed if !is_unprepared && self.client.is_adbc() => Scope::Open,
+            scope => scope,
         };
         // Arrow's JDBC driver prepares every statement, and binds the columns that it was told of.
         let is_unlike_jdbc = is_unprepared || prepared.binds_own_columns();
@@ -146,14 +143,23 @@ impl Service {
         if matches!(scope, Scope::Unnamed) && !is_unprepared && self.client.may_omit_transaction() {
             (call.scope, call.restrictions.may_be_beside_block) = (Scope::Open, true);
         }
-        call.restrictions.may_lack_block = self.flight_session.may_be_in_block.load(Relaxed);
-        call
+        call.restrictions.may_lack_block = self.may_lack_block(prepared).await?;
+        Ok(call)
+    }
+
+    /// Whether the client may mean `prepared` to run in a block that has ended with an earlier session.
+    async fn may_lack_block(&self, prepared: &Prepared) -> Result<bool> {
+        let FlightSession { record, may_be_in_block, knows_block, .. } = &*self.flight_session;
+        let Some(origin) = &prepared.origin else { return Ok(may_be_in_block.load(Relaxed)) };
+        let verdict =
+            record.has_lost_block(origin, self.client.has_pass, knows_block.load(Relaxed));
+        Ok(verdict.await? != HasBlock::No)
     }
 
     /// For a call in which a driver names its transaction if it has one.
     pub(super) fn note_named(&self, scope: Scope) {
         if matches!(scope, Scope::Unnamed) {
-            self.flight_session.may_be_in_block.store(false, Relaxed);
+            self.flight_session.note_block_known();
         }
     }
 
@@ -271,7 +277,9 @@ impl Service {
         let Some(prepared) = self.statement(&command)? else {
             return schema_bytes(self.browse(command).await?.schema_ref());
         };
-        let scope = self.call_of(&command, &prepared).scope;
+        // A description runs nothing, so it must not use up the client's notice of a lost block.
+        let prepared = Prepared { origin: None, ..prepared };
+        let scope = self.call_of(&command, &prepared).await?.scope;
         let described = prepared.describe(&self.flight_session, scope).await;
         let columns = self.flight_session.failing_in(scope, described).await?.columns;
         schema_bytes(&client_schema(
@@ -332,6 +340,10 @@ impl Service {
             }
             Put::Update(sql, runs, call) => {
                 let touched = self.flight_session.update(sql, runs, call).await?;
+                let FlightSession { record, may_be_in_block, .. } = &*self.flight_session;
+                if !self.flight_session.in_transaction() && !may_be_in_block.load(Relaxed) {
+                    record.note_autocommit(self.client).await;
+                }
                 DoPutUpdateResult { record_count: touched.unwrap_or(0) }.encode_to_vec()
             }
         })
@@ -359,7 +371,7 @@ impl Service {
             prepared.only_run().await?;
             return Ok(Put::Bound(prepared));
         }
-        let (runs, call) = (prepared.runs().await?, self.call_of(&command, &prepared));
+        let (runs, call) = (prepared.runs().await?, self.call_of(&command, &prepared).await?);
         Ok(Put::Update(prepared.sql, runs, call))
     }
 

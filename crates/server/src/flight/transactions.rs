@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use pivotwell_coordinator::session::{Session, lost_transaction};
+use pivotwell_coordinator::session::{Session, Statement, lost_transaction};
 use pivotwell_protocol::{Error, Result, SqlState};
 
 use super::call::Call;
 use super::client::Client;
 use super::flight_session::{FlightSession, Turn};
-use super::pass::{Ending, lost_settings};
+use super::pass::{EndRequest, Ending, Mode, lost_settings};
 
 const MOST_FAILURES: usize = 16;
 
@@ -32,7 +32,8 @@ pub enum Scope {
 
 impl Scope {
     pub fn of(id: Option<&[u8]>) -> Self {
-        id.filter(|it| !it.is_empty()).map_or(Self::Unnamed, |it| Self::Named(parse_id(it)))
+        id.filter(|it| !it.is_empty())
+            .map_or(Self::Unnamed, |it| Self::Named(Id::parse(it).map(|it| it.block)))
     }
 
     /// Whether the session's transaction, or its lack of one, is the call's.
@@ -42,6 +43,35 @@ impl Scope {
             Self::Unnamed => session.drivers_block().is_none(),
             Self::Named(id) => id.is_some() && id == session.drivers_block(),
         }
+    }
+}
+
+/// What a client knows a block by. It also tells which records of the block may have been lost since.
+#[derive(Clone, Copy)]
+struct Id {
+    block: u64,
+    /// See [`Record::endings_seen`](super::pass::Record::endings_seen).
+    endings_before: [u64; 2],
+    /// Those of the catalog.
+    recoveries: u64,
+}
+
+impl Id {
+    /// An earlier release's has only the first number.
+    fn parse(id: &[u8]) -> Option<Self> {
+        let mut numbers = str::from_utf8(id).ok()?.split('.');
+        let mut next = || u64::from_str_radix(numbers.next().unwrap_or("0"), 16).ok();
+        Some(Self { block: next()?, endings_before: [next()?, next()?], recoveries: next()? })
+    }
+
+    fn encode(self) -> Bytes {
+        let Self { block, endings_before: [of_user, of_login], recoveries } = self;
+        format!("{block:016x}.{of_user:x}.{of_login:x}.{recoveries:x}").into()
+    }
+
+    fn request(self, wanted: Ending, has_pass: bool) -> EndRequest {
+        let began_after = self.endings_before[usize::from(has_pass)];
+        EndRequest { id: self.block, wanted, is_sql: false, began_after }
     }
 }
 
@@ -77,10 +107,10 @@ impl Ids {
     }
 }
 
-/// Needs no catalog. ADBC calls it as a part of `commit()`, whose success must not be followed by an error.
-pub async fn begin(flight_session: &Arc<FlightSession>, is_adbc: bool) -> Result<Bytes> {
+/// As a part of ADBC's `commit()`, whose success must not be followed by an error, it needs no catalog.
+pub async fn begin(flight_session: &Arc<FlightSession>, client: Client) -> Result<Bytes> {
+    let (record, is_adbc) = (&flight_session.record, client.is_adbc());
     flight_session.is_uninformed.store(false, Relaxed);
-    flight_session.may_be_in_block.store(false, Relaxed);
     let mut session = flight_session.turn().await;
     // ADBC has one at a time, so it does not know of this one.
     let is_forgotten =
@@ -88,10 +118,77 @@ pub async fn begin(flight_session: &Arc<FlightSession>, is_adbc: bool) -> Result
     if session.in_transaction() && !session.is_block_dead() && !is_forgotten {
         return Err(already_open());
     }
+    let block = flight_session.transaction_ids.lock().next();
+    record.leave_mode(client, Mode::Autocommit).await?;
+    if client.may_omit_transaction() {
+        record.open_block(block, client.has_pass).await?;
+    }
+    let (endings_before, recoveries) =
+        (record.endings_seen().await, flight_session.server.engine.catalog().recoveries());
+    flight_session.note_block_known();
     session.forget_block().await;
-    let id = flight_session.transaction_ids.lock().next();
-    session.begin_for_driver(id);
-    Ok(format!("{id:016x}").into())
+    session.begin_for_driver(block);
+    Ok(Id { block, endings_before, recoveries }.encode())
+}
+
+/// ADBC has shown that it has no block, so nobody would commit the one that its old pass has brought.
+pub async fn forget_inherited_block(flight_session: &Arc<FlightSession>) {
+    let mut session = flight_session.turn().await;
+    let id = session.drivers_block();
+    let is_inherited = id.is_some() && !flight_session.transaction_ids.lock().contains(id);
+    if is_inherited && !session.has_uncommitted_changes() {
+        session.forget_block().await;
+    }
+}
+
+/// Holds a `COMMIT` or a `ROLLBACK` in the driver's block `id` to the rules of `EndTransaction`.
+pub async fn check_end_in_sql(
+    session: &Turn,
+    id: u64,
+    statement: &Statement,
+    has_pass: bool,
+) -> Result<()> {
+    let shared = &session.flight_session;
+    let request = |wanted| EndRequest { id, wanted, is_sql: true, began_after: u64::MAX };
+    if statement.is_commit() && !(session.has_failed() && session.has_uncommitted_changes()) {
+        return agree_to_commit(session, request(Ending::Commit), has_pass).await;
+    }
+    if statement.is_rollback() && !shared.transaction_ids.lock().contains(Some(id)) {
+        let deciding = shared.record.decide(request(Ending::Rollback), has_pass);
+        if session.interrupt().guard(deciding).await? == Ending::Commit {
+            shared.record.note_outcome_known().await;
+            return Err(may_have_committed(lost_transaction()));
+        }
+    }
+    Ok(())
+}
+
+async fn agree_to_commit(session: &Turn, request: EndRequest, has_pass: bool) -> Result<()> {
+    let record = &session.flight_session.record;
+    let is_refused = async {
+        Ok((session.has_uncommitted_changes() || record.may_be_split(request.id).await?)
+            && record.decide(request, has_pass).await? == Ending::Rollback)
+    };
+    if session.interrupt().guard(is_refused).await? {
+        return Err(lost_transaction().with_detail(
+            "Some of its changes, or its rollback, were sent on another connection.",
+        ));
+    }
+    Ok(())
+}
+
+/// For a block that another session has begun.
+async fn agree_to_roll_back(shared: &FlightSession, id: Id, client: Client) -> Result<()> {
+    let (request, engine) = (id.request(Ending::Rollback, client.has_pass), &shared.server.engine);
+    if shared.record.decide(request, client.has_pass).await? == Ending::Commit {
+        return Err(may_have_committed(lost_transaction()));
+    }
+    // A recovery brings back a commit, and not its record.
+    engine.storage.await_proof().await.map_err(may_have_committed)?;
+    if engine.catalog().recoveries() != id.recoveries {
+        return Err(may_have_committed(lost_transaction()));
+    }
+    Ok(())
 }
 
 pub async fn end(
@@ -101,7 +198,8 @@ pub async fn end(
     commit: bool,
     client: Client,
 ) -> Result<()> {
-    let (id, shared, is_adbc) = (parse_id(id), flight_session.clone(), client.is_adbc());
+    let (named, shared, is_adbc) = (Id::parse(id), flight_session.clone(), client.is_adbc());
+    let id = named.map(|it| it.block);
     let work = |mut session: Turn| async move {
         let was_barred = session.is_barred();
         let is_open = Scope::Named(id).fits(&session) || was_barred;
@@ -111,16 +209,12 @@ pub async fn end(
         let is_bystander = !is_open && !is_adbc;
         let ending = async {
             let interrupt = session.interrupt().clone();
-            let decide =
-                |id, wanted| interrupt.guard(shared.record.decide(id, wanted, client.has_pass));
             let can_commit = commit && is_open && !session.has_failed();
             if let Some(failure) = failure.as_ref().filter(|it| it.is_in_doubt()) {
                 return Err(failure.clone());
             }
-            if let Some(id) = id.filter(|_| !is_own && !can_commit && failure.is_none())
-                && decide(id, Ending::Rollback).await? == Ending::Commit
-            {
-                return Err(lost_transaction().in_doubt("the transaction may have committed"));
+            if let Some(id) = named.filter(|_| !is_own && !can_commit && failure.is_none()) {
+                interrupt.guard(agree_to_roll_back(&shared, id, client)).await?;
             }
             if !is_open {
                 return match (is_own, commit) {
@@ -134,13 +228,13 @@ pub async fn end(
                     }
                 };
             }
-            if let Some(id) = id.filter(|_| can_commit)
-                && (session.has_uncommitted_changes() || shared.record.may_be_split(id).await?)
-                && decide(id, Ending::Commit).await? == Ending::Rollback
-            {
-                return Err(lost_transaction().with_detail(
-                    "Some of its changes, or its rollback, were sent on another connection.",
-                ));
+            if let Some(id) = named.filter(|_| can_commit) {
+                let request = id.request(Ending::Commit, client.has_pass);
+                agree_to_commit(&session, request, client.has_pass).await?;
+            }
+            // It may be a change to autocommit. A block with changes is in the record already.
+            if commit && !session.has_uncommitted_changes() {
+                interrupt.guard(shared.record.leave_mode(client, Mode::InBlock)).await?;
             }
             session.unchain();
             if commit {
@@ -156,6 +250,9 @@ pub async fn end(
             outcome.map(drop)
         };
         let outcome = ending.await;
+        if let Some(id) = id {
+            shared.record.close_block(id, client.has_pass).await;
+        }
         if let Some(error) = outcome.as_ref().err().filter(|_| !is_bystander) {
             id.inspect(|&id| shared.transaction_ids.lock().note_failure(id, error));
             // Others name their transactions, and a pool hands their connection on as it is.
@@ -177,8 +274,8 @@ pub async fn bar(flight_session: &Arc<FlightSession>) {
     }
 }
 
-fn parse_id(id: &[u8]) -> Option<u64> {
-    u64::from_str_radix(str::from_utf8(id).ok()?, 16).ok()
+fn may_have_committed(cause: Error) -> Error {
+    cause.in_doubt("the transaction may have committed")
 }
 
 pub fn ended() -> Error {

@@ -70,13 +70,22 @@ impl Session {
         self.commit_is_in_doubt = false;
     }
 
+    /// The client may have missed the answer to its last session's `COMMIT`. So its first statement
+    /// cannot be another `COMMIT`, or a `ROLLBACK`.
+    pub fn doubt_last_commit(&mut self) {
+        self.commit_is_in_doubt = true;
+    }
+
     /// Until [`Self::take_block_back`], the session is as if its block had never begun.
     pub fn set_block_aside(&mut self) -> Option<Aside> {
         let block = self.transaction.take()?;
         let outside = block.start.variables.clone().within(None);
+        let cursors: HashMap<_, _> =
+            self.cursors.extract_if(|_, it| it.number > block.start.cursors).collect();
+        self.cursors_aside = cursors.keys().cloned().collect();
         Some(Aside {
             variables: std::mem::replace(&mut self.variables, outside),
-            cursors: self.cursors.extract_if(|_, it| it.number > block.start.cursors).collect(),
+            cursors,
             commit_is_in_doubt: std::mem::take(&mut self.commit_is_in_doubt),
             loss: self.loss.take_if(|it| *it == lost_transaction()),
             block,
@@ -92,6 +101,7 @@ impl Session {
         // Those that were declared meanwhile count as older than the block, and so as none of its own.
         self.cursors.values_mut().for_each(|it| it.number = 0);
         self.cursors.extend(aside.cursors);
+        self.cursors_aside.clear();
         self.loss = self.loss.take().or(aside.loss);
         for (name, value) in settings {
             if self.set_for_good(&name, Some(value)).is_err() {

@@ -1,24 +1,26 @@
 //! Keeps a session's entry in its login's [`Register`] up to date.
 
-use std::collections::HashMap;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+mod blocks;
+
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pivotwell_catalog::{Catalog, Period, RecordedPasses};
+use pivotwell_catalog::{Catalog, Period, RecordedPasses, shared_session};
 use pivotwell_coordinator::blocking::blocking;
 use pivotwell_coordinator::session::Remains;
 use pivotwell_protocol::Result;
 
-use super::register::{Ending, Entry, Newcomer, Register};
+use super::beginnings::{Corrections, Moment};
+use super::register::{Entry, Newcomer, Register};
 use super::{Carried, Version};
 use crate::flight::Server;
 use crate::flight::client::Client;
 
 /// A reply waits this long for the catalog's new continuity. With the old one its pass is doubted.
 const CONTINUITY_TIMEOUT: Duration = Duration::from_secs(1);
-const INFORMED_TIMEOUT: Duration = Duration::from_secs(5);
+const OPTIONAL_RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// For each session here that has run a statement, the issuer of the pass that it was last shown.
 pub type ShownPasses = Arc<Mutex<HashMap<i64, i64>>>;
@@ -31,6 +33,7 @@ pub struct Record {
     session: i64,
     id: i64,
     parent: i64,
+    connected: Moment,
     state: tokio::sync::Mutex<State>,
 }
 
@@ -42,8 +45,19 @@ struct State {
     is_recorded: bool,
     is_shared: bool,
     began_after: u64,
-    /// The driver's block that it began with as lost. It takes changes under that id only after a rollback.
-    began_without: Option<u64>,
+    /// These two are as in [`Version`].
+    undone: u64,
+    endings_heard: u64,
+    endings_seen: [u64; 2],
+    /// The client may have the handle of a write.
+    may_hold_writes: bool,
+    corrections: Corrections,
+    /// How many of Go's blocks had been recorded when the session began.
+    blocks_begun: u64,
+    /// Its own among them.
+    open_block: Option<u64>,
+    /// Those whose handles its client has shown, the latest first.
+    earlier_sessions: VecDeque<i64>,
     records: u64,
     continuity: String,
     /// The period and the count of recoveries from before that was read.
@@ -56,19 +70,28 @@ impl Record {
         let id = rand::random();
         let (session, parent) = pass.map_or((id, id), |it| (it.version.session, it.version.issuer));
         let (catalog, shown) = (server.engine.catalog().clone(), server.shown_passes.clone());
-        Self { catalog, user: user.into(), shown, session, id, parent, state: Default::default() }
+        let (connected, state) = (Moment::now(), Default::default());
+        Self { catalog, user: user.into(), shown, session, id, parent, connected, state }
     }
 
     /// Returns what the session begins with. `headers` are the settings in the `client`'s first call.
     pub async fn begin(
         &self,
-        pass: Option<Carried>,
+        mut pass: Option<Carried>,
         client: Client,
         headers: &[(String, String)],
     ) -> Result<Carried> {
         let state = &mut *self.state.lock().await;
-        let found = self.look(state).await?;
-        let register = Register::read(found.text.as_deref().unwrap_or_default());
+        let found = self.look(state, self.row(client.has_pass)).await?;
+        let mut register = Register::read(found.text.as_deref().unwrap_or_default());
+        state.endings_seen[usize::from(client.has_pass)] = register.endings.count;
+        state.blocks_begun = register.open_blocks.begun;
+        match &mut pass {
+            Some(pass) => register.corrections.apply(pass),
+            None => register = Register::default(),
+        }
+        (state.may_hold_writes, state.corrections) = (pass.is_some(), register.corrections.clone());
+        state.endings_heard = pass.as_ref().map_or(0, |it| it.version.endings_heard);
         let newcomer = Newcomer {
             relies_on_block: client.is_adbc(),
             takes_every_pass: client.takes_every_pass(),
@@ -77,14 +100,15 @@ impl Record {
         };
         let is_uninformed =
             pass.as_ref().is_none_or(|it| it.is_uninformed) && !register.is_informed;
-        let may_be_in_block = pass.as_ref().is_some_and(|it| it.may_be_in_block)
-            || client.may_omit_transaction() && register.has_open_block();
+        let may_be_in_block = client.is_adbc()
+            && pass.as_ref().is_some_and(|it| it.may_be_in_block || it.is_in_drivers_block());
         let carried = pass.map(|it| register.resolve(&it, &found, &newcomer)).unwrap_or_default();
         let carried = Carried { is_uninformed, may_be_in_block, ..carried };
         (state.began_after, state.records) = (register.records, register.records);
-        if let Some((id, Remains::Lost { is_chained: true })) = carried.transaction {
-            state.began_without = Some(id);
-        }
+        state.undone = match carried.transaction {
+            Some((_, Remains::Lost { is_chained: true })) => register.records,
+            _ => carried.version.undone,
+        };
         state.known = Some(carried.clone());
         Ok(carried)
     }
@@ -101,15 +125,15 @@ impl Record {
         may_be_missed: bool,
     ) -> Result<Carried> {
         let state = &mut *self.state.lock().await;
-        if state.read_in != self.contact() {
-            let _ = tokio::time::timeout(CONTINUITY_TIMEOUT, self.look(state)).await;
-        }
+        self.renew_continuity(state).await;
         let version = Version {
             session: self.session,
             issuer: self.id,
             records: state.records,
             continuity: state.continuity.clone(),
             issued_at: chrono::Utc::now().timestamp_micros(),
+            undone: state.undone,
+            endings_heard: state.endings_heard,
         };
         let mut now = Carried { version, ..now() };
         let has_drivers_changes =
@@ -128,46 +152,11 @@ impl Record {
     /// The driver may miss the pass of the reply that tells it of transactions. Without this record it
     /// would then be refused writes after a reconnection, which is no reason to fail it now.
     pub async fn note_informed(&self) {
-        let (catalog, user, session) = (self.catalog.clone(), self.user.clone(), self.session);
-        let change = |text: &str| {
-            let mut register = Register::read(text);
-            register.is_informed = true;
-            (register.text(), ())
-        };
         // A pass from elsewhere may have been given to other drivers too.
-        if session == self.id {
-            let recording = blocking(move || catalog.record_passes(&user, session, change));
-            let _ = tokio::time::timeout(INFORMED_TIMEOUT, recording).await;
+        if self.session == self.id {
+            let recording = self.change(self.session, |it| it.is_informed = true);
+            let _ = tokio::time::timeout(OPTIONAL_RECORD_TIMEOUT, recording).await;
         }
-    }
-
-    /// Agrees with all other connections on how the driver's block `id` ends. It is rolled back if one of
-    /// them has taken a change for it. Clients without a pass share one register for that.
-    pub async fn decide(&self, id: u64, wanted: Ending, has_pass: bool) -> Result<Ending> {
-        let undone = match &*self.state.lock().await {
-            state if state.began_without == Some(id) => state.began_after,
-            _ => 0,
-        };
-        // It may have handed on a pass that it does not show itself.
-        let is_split = !has_pass && self.may_be_split(id).await?;
-        let (catalog, user, own) = (self.catalog.clone(), self.user.clone(), self.id);
-        let change = move |text: &str| {
-            let mut register = Register::read(text);
-            let is_split = is_split || register.is_split(id, own, undone);
-            let ending = register.decide(id, if is_split { Ending::Rollback } else { wanted });
-            (register.text(), ending)
-        };
-        let session = match has_pass {
-            true => self.session,
-            false => BuildHasherDefault::<DefaultHasher>::new().hash_one(&user).cast_signed(),
-        };
-        blocking(move || catalog.record_passes(&user, session, change)).await
-    }
-
-    /// Whether another connection has ever taken a change for the driver's block `id`.
-    pub async fn may_be_split(&self, id: u64) -> Result<bool> {
-        let text = self.read().await?.text.unwrap_or_default();
-        Ok(Register::read(&text).is_split(id, self.id, 0))
     }
 
     async fn write(&self, now: Carried, state: &State) -> Result<Entry> {
@@ -175,24 +164,43 @@ impl Record {
         let is_shared = state.is_shared || self.is_shown_elsewhere(shown);
         let entry = Entry { state: now, parent: self.parent, shown, is_shared };
         let began_after = state.began_after;
+        self.change(self.session, move |it| it.enter(entry.clone(), began_after)).await
+    }
+
+    /// The login's, or the one that the user's clients without a pass share.
+    fn row(&self, has_pass: bool) -> i64 {
+        if has_pass { self.session } else { shared_session(&self.user) }
+    }
+
+    async fn change<T: Send + 'static>(
+        &self,
+        row: i64,
+        change: impl Fn(&mut Register) -> T + Send + 'static,
+    ) -> Result<T> {
+        let (catalog, user) = (self.catalog.clone(), self.user.clone());
         let change = move |text: &str| {
             let mut register = Register::read(text);
-            let kept = register.enter(entry.clone(), began_after);
-            (register.text(), kept)
+            let value = change(&mut register);
+            (register.text(), value)
         };
-        let (catalog, user, session) = (self.catalog.clone(), self.user.clone(), self.session);
-        blocking(move || catalog.record_passes(&user, session, change)).await
+        blocking(move || catalog.record_passes(&user, row, change)).await
     }
 
-    /// Reads the login's row, and notes the catalog's continuity.
-    async fn look(&self, state: &mut State) -> Result<RecordedPasses> {
+    async fn renew_continuity(&self, state: &mut State) {
+        if state.read_in != self.contact() {
+            let _ = tokio::time::timeout(CONTINUITY_TIMEOUT, self.look(state, self.session)).await;
+        }
+    }
+
+    /// Reads a row, and notes the catalog's continuity.
+    async fn look(&self, state: &mut State, row: i64) -> Result<RecordedPasses> {
         state.read_in = self.contact();
-        self.read().await.inspect(|found| state.continuity.clone_from(&found.continuity))
+        self.read(row).await.inspect(|found| state.continuity.clone_from(&found.continuity))
     }
 
-    async fn read(&self) -> Result<RecordedPasses> {
-        let (catalog, user, session) = (self.catalog.clone(), self.user.clone(), self.session);
-        blocking(move || catalog.recorded_passes(&user, session)).await
+    async fn read(&self, row: i64) -> Result<RecordedPasses> {
+        let (catalog, user) = (self.catalog.clone(), self.user.clone());
+        blocking(move || catalog.recorded_passes(&user, row)).await
     }
 
     fn contact(&self) -> (Period, u64) {

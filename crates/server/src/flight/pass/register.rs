@@ -4,16 +4,17 @@
 //! session has an entry of its own, and only that session ever takes an open block out of it. A new
 //! session reckons with every entry that could be its client's.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::HashSet;
 
 use pivotwell_catalog::RecordedPasses;
 use pivotwell_coordinator::session::Remains;
 use serde::{Deserialize, Serialize};
 
+use super::beginnings::{Corrections, OpenBlocks};
+use super::endings::Endings;
 use super::{Carried, Version};
 
 const MOST_ENTRIES: usize = 32;
-const MOST_ENDINGS: usize = 128;
 /// How far a coordinator's clock may be ahead of the database's.
 const SKEW_MICROS: i64 = 60_000_000;
 
@@ -25,19 +26,15 @@ pub struct Register {
     /// The latest record that was dropped for lack of room: of the sessions that were shown a later
     /// pass, and of those that were shown the first session's.
     dropped: [u64; 2],
-    /// How the latest of the drivers' blocks were first asked to end, by their ids.
+    #[serde(flatten)]
+    pub endings: Endings,
     #[serde(default)]
-    endings: VecDeque<(u64, Ending)>,
+    pub corrections: Corrections,
+    #[serde(default)]
+    pub open_blocks: OpenBlocks,
     /// See [`Carried::is_uninformed`].
     #[serde(default)]
     pub is_informed: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub enum Ending {
-    /// A commit has been tried, and may have succeeded.
-    Commit,
-    Rollback,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -114,24 +111,6 @@ impl Register {
         others.any(|it| it.version().records > undone && it.state.transaction == changed)
     }
 
-    /// Whether a driver's block that no other session can stand in for has yet to be ended.
-    pub fn has_open_block(&self) -> bool {
-        self.entries.iter().filter_map(|it| it.state.transaction.as_ref()).any(|(id, remains)| {
-            *remains == Remains::Lost { is_chained: true }
-                && self.endings.iter().all(|it| it.0 != *id)
-        })
-    }
-
-    /// The first ending that is asked for stands, and is returned.
-    pub fn decide(&mut self, id: u64, wanted: Ending) -> Ending {
-        if let Some(&(_, first)) = self.endings.iter().find(|it| it.0 == id) {
-            return first;
-        }
-        self.endings.push_front((id, wanted));
-        self.endings.truncate(MOST_ENDINGS);
-        wanted
-    }
-
     /// What the session of a `client` that shows `pass` begins with.
     pub fn resolve(&self, pass: &Carried, found: &RecordedPasses, client: &Newcomer) -> Carried {
         let (issuer, later) = (pass.version.issuer, self.later_than(&pass.version));
@@ -142,6 +121,11 @@ impl Register {
         let direct: Vec<&Entry> = later.iter().filter(is_direct).copied().collect();
         let is_shared = client.is_shared || direct.iter().any(|it| it.is_shared);
         let mut now = direct.last().filter(|_| !is_shared).map_or(pass, |it| &it.state).clone();
+        // With the pass of its reply, the client knows how the commit has ended.
+        now.has_sent_commit = match is_shared {
+            true => direct.iter().any(|it| it.state.has_sent_commit),
+            false => direct.last().is_some_and(|it| it.state.has_sent_commit),
+        };
 
         let blocks = [own].into_iter().chain(later.iter().map(|it| &it.state));
         let mut blocks = blocks.filter_map(|it| it.transaction.as_ref());

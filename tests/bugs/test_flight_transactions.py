@@ -1,0 +1,209 @@
+"""A driver that has reconnected writes in the transaction that it means, and learns its end."""
+
+from types import SimpleNamespace
+
+import adbc_driver_flightsql.dbapi as adbc
+import pytest
+
+from harness.cluster import Cluster
+from harness.flight import SqlClient
+from harness.proxy import Proxy
+from tests.bugs import known_issue
+from tests.bugs import test_flight_reconnections as reconnections
+from tests.bugs.outcomes import recovered
+from tests.bugs.test_flight_reconnections import Bare, MissingPasses, beside
+from tests.bugs.test_outcomes import insert, keys, told
+
+cluster, db, proxy = reconnections.cluster, reconnections.db, reconnections.proxy
+
+
+def go(proxy: Proxy) -> SqlClient:
+    """Arrow's driver for `database/sql` shows no pass, even with a user name."""
+    return SqlClient(proxy.address, agent="grpc-go/1.75.0")
+
+
+@pytest.mark.parametrize("has_reconnected", [False, True])
+def test_cli32_gos_handle_stays_in_a_lost_transaction_that_was_empty(db, proxy, has_reconnected):
+    client, other = go(proxy), go(proxy)
+    write, read = client.prepare(insert(2)), client.prepare("SELECT a FROM t")
+    if has_reconnected:
+        proxy.cut()
+    transaction = client.begin()
+    others = other.prepare(insert(3))
+    assert client.execute(read) == [1]
+    proxy.cut()
+    assert [told(client.execute, write) for _ in range(2)] == ["25P02"] * 2
+    other.execute(others)
+    client.end(transaction, commit=False)
+    assert keys(db) == [1, 3]
+    client.execute(write)
+    assert keys(db) == [1, 2, 3]
+
+
+def test_cli32_a_transaction_that_nothing_links_to_a_handle_costs_one_error(db, proxy):
+    client = go(proxy)
+    write = client.prepare(insert(2))
+    proxy.cut()
+    client.begin()
+    proxy.cut(tells_server=False)
+    assert (told(client.execute, write), keys(db)) == ("25P02", [1])
+    proxy.cut()
+    assert (told(client.execute, write), keys(db)) == (None, [1, 2])
+
+
+def test_cli32_transactions_that_have_ended_cost_none(db, proxy):
+    clients = [go(proxy) for _ in range(4)]
+    handles = [it.prepare(insert(2)) for it in clients]
+    for number, client in enumerate(clients):
+        client.run(insert(3) if number < 2 else "SELECT 1", transaction := client.begin())
+        client.end(transaction, commit=number % 2)
+    proxy.cut()
+    assert list(map(told, (it.execute for it in clients), handles)) == [None] * 4
+    assert keys(db) == [1, 2, 2, 2, 2, 3]
+
+
+@pytest.mark.parametrize("was_off", [False, True])
+def test_cli29_a_driver_that_turned_autocommit_off_commits_nothing_unasked(db, proxy, was_off):
+    driver = MissingPasses(proxy)
+    first = driver.begin()
+    driver.take_pass()
+    write = driver.prepare(insert(2), first)
+    driver.end(first, commit=True)
+    if not was_off:
+        driver.prepare("SELECT 1")
+    driver.take_pass()
+    driver.update(write)
+    second = driver.begin()
+    proxy.cut()
+    assert told(driver.execute, write) == told(driver.update, write) == "25P02"
+    driver.end(second, commit=False)
+    assert keys(db) == [1, 2]
+
+
+@pytest.mark.parametrize("prepares", ["in the transaction", "after it", "after the cut"])
+def test_cli36_a_driver_that_turned_autocommit_on_loses_no_write(db, proxy, prepares):
+    driver = MissingPasses(proxy)
+    transaction = driver.begin()
+    driver.take_pass()
+    old = prepares == "in the transaction" and driver.prepare(insert(2), transaction)
+    driver.end(transaction, commit=True)
+    if prepares == "after it":
+        old = driver.prepare(insert(2))
+    proxy.cut()
+    assert not old or told(driver.execute, old) == "25P02"
+    driver.execute(driver.prepare(insert(3)))
+    assert keys(db) == [1, 3]
+
+
+def test_cli34_one_update_with_autocommit_is_enough_to_go_on_after_a_reconnection(db, proxy):
+    with adbc.connect(f"grpc://{proxy.address}") as connection, connection.cursor() as cursor:
+        cursor.executemany("INSERT INTO t VALUES (?)", [[2]])
+        connection.commit()
+        # Its pass cannot be missed.
+        connection.adbc_get_table_types()
+        connection.adbc_connection.set_autocommit(True)
+        cursor.executemany("INSERT INTO t VALUES (?)", [[3]])
+        proxy.cut()
+        cursor.executemany("INSERT INTO t VALUES (?)", [[4]])
+        assert keys(db) == [1, 2, 3, 4]
+
+
+class CutsABeginning(Proxy):
+    """Once armed, it breaks the connection in the place of the next `BeginTransaction`."""
+
+    is_armed = False
+
+    def _pass_on(self, source, target):
+        def receive(size: int) -> bytes:
+            if b"BeginTransaction" in (data := source.recv(size)) and self.is_armed:
+                self.is_armed = False
+                return b""
+            return data
+
+        super()._pass_on(SimpleNamespace(recv=receive), target)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        insert(2),
+        pytest.param(
+            insert(3),
+            marks=known_issue("ADBC has fallen back to autocommit", fails_with=r"\(None, \[1, 2, 3"),
+        ),
+    ],
+)
+def test_cli34_a_commit_that_breaks_between_its_calls_is_no_change_to_autocommit(cluster, db, sql):
+    proxy = CutsABeginning(cluster.addresses["flight"])
+    with adbc.connect(f"grpc://{proxy.address}") as connection, connection.cursor() as cursor:
+        cursor.execute(insert(2))
+        proxy.is_armed = True
+        assert told(connection.commit)
+        proxy.cut()
+        assert (told(cursor.execute, sql), keys(db)) == ("25P02", [1, 2])
+
+
+def test_k79_nor_does_sql_commit_what_two_connections_took_writes_for(db, proxy):
+    first = MissingPasses(proxy)
+    transaction = first.begin()
+    first.take_pass()
+    beside(first, proxy.address).run(insert(2), transaction)
+    first.run(insert(3), transaction)
+    assert (told(first.run, "COMMIT", transaction), keys(db)) == ("25P02", [1])
+
+
+def test_cli24_a_driver_that_ends_transactions_in_sql_outlasts_reconnections(db, proxy):
+    with adbc.connect(f"grpc://{proxy.address}") as connection, connection.cursor() as cursor:
+        cursor.execute(insert(9))
+        proxy.cut()
+        assert told(cursor.execute, insert(8)) == "25P02"
+        for sql in "ROLLBACK", "", insert(2), "COMMIT", "", "ROLLBACK", insert(7):
+            cursor.execute(sql) if sql else proxy.cut()
+        connection.rollback()
+    assert keys(db) == [1, 2]
+
+
+@pytest.mark.parametrize("end", ["ROLLBACK", "COMMIT"])
+def test_cli33_a_block_of_sql_whose_commit_had_arrived_is_not_ended_again(db, proxy, end):
+    client = Bare(proxy, "ada", "x")
+    client.run(f"BEGIN; {insert(2)}")
+    if end == "COMMIT":
+        db.execute("CREATE OR REPLACE TABLE t (a int)")
+    assert told(client.run, "COMMIT") == ("40001" if end == "COMMIT" else None)
+    proxy.cut()
+    assert [told(client.run, it) for it in (end, "ROLLBACK")] == ["08007", None]
+
+
+def test_cli33_nor_is_a_drivers_block(db, proxy):
+    with adbc.connect(f"grpc://{proxy.address}") as connection, connection.cursor() as cursor:
+        cursor.execute("SELECT 1")
+        cursor.executemany("INSERT INTO t VALUES (?); COMMIT", [[2]])
+        proxy.cut()
+        assert told(cursor.execute, "ROLLBACK") == "08007"
+        connection.rollback()
+    assert keys(db) == [1, 2]
+
+
+def test_cli33_nor_is_a_commit_that_many_others_have_followed(db, proxy):
+    client = Bare(proxy, "ada", "x")
+    client.run(insert(2), first := client.begin())
+    client.end(first, commit=True)
+    for _ in range(130):
+        client.run("CREATE OR REPLACE VIEW v AS SELECT 1", later := client.begin())
+        client.end(later, commit=True)
+    client.run(insert(3), last := client.begin())
+    proxy.cut()
+    assert [told(client.end, it, False) for it in (first, first, last)] == ["08007", "08007", None]
+
+
+def test_cli33_nor_is_one_that_a_recovery_has_brought_back(tmp_path):
+    with Cluster(tmp_path, workers=2, catalog="postgres") as cluster:
+        client = Bare(proxy := Proxy(cluster.addresses["flight"]))
+        client.run("CREATE TABLE t (a int)")
+        cluster.postgres.lag()
+        client.run(insert(2), transaction := client.begin())
+        client.end(transaction, commit=True)
+        cluster.postgres.fail_over()
+        assert recovered(cluster, "SELECT * FROM t") == [(2,)]
+        proxy.cut()
+        assert told(client.end, transaction, False) == "08007"
