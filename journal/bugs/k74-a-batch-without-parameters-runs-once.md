@@ -31,3 +31,6 @@ Exports and `ANALYZE` are let through: no rollback undoes the first, and running
 
 **What is left** is both bugs after opting in. The driver sends the same bytes for one entry as for three, and none for a rollback, so no fix is possible.
 One test of each is expected to fail.
+
+**Checked in the driver's bytecode,** of 18.3 and 19.0, by `javap -p -c` on `ArrowFlightMetaImpl`. `commit` and `rollback` are each one instruction, `return`. So "insert, `commit()`, close" and
+"insert, `rollback()`, close" are the same calls, and want opposite outcomes. `executeBatch` makes one `executeUpdate`, and 19.0's binder sets a count of rows only if there is a value.

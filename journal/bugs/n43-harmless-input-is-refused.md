@@ -19,7 +19,9 @@ a space after a delimiter belongs to a text, `""` is an empty text, and `COPY` g
 **Open.** A title row is still refused, now as a title. To skip it would be a guess: `Report` above `id,kg` may as well be the header of one column above a bad row,
 and a wrong guess loses rows in silence. An option for it would change the stored format of tables.
 The `coalesce` can hold a stored value, which [must not be rounded](q62-a-numeric-leaves-with-20-decimals.md), and the values do not show which they are.
-The Java clients [cannot be told](k74-a-batch-without-parameters-runs-once.md) from a driver that loses rows. No fix of these two was tried.
+
+**Java's prepared writes are fixed.** They were refused as [a driver's that loses rows](k74-a-batch-without-parameters-runs-once.md). That driver returns the cookie of its `CreatePreparedStatement` before it can run anything,
+and the others do not, so only a client that returns it is refused now. The test is in `tests/bugs/test_arrow_java.py`.
 
 **Tests.** `test_n43_…` in `tests/lake/` and `tests/bugs/test_harmless_input.py`. The one that reads past a title is expected to fail.
 

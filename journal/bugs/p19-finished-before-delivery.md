@@ -19,3 +19,6 @@ survivor chose would be false in one of the two. `test_p19_…` in `tests/bugs/t
 **Second try.** After each of 300 small, large and empty answers another connection at once saw no row but `finished`.
 
 **What is left** is shown by `test_p19_…` in `tests/bugs/test_open_limits.py`, which is expected to fail.
+
+**Nor would a later correction do.** The row could be changed if the connection ends without another message. But a client that read all and was then killed sends just what one sends
+that was killed before it read, once a proxy or its library has taken the bytes. So that would only make the other row false.

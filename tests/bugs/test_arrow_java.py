@@ -304,6 +304,37 @@ def test_k77_an_instant_is_bound_only_if_the_url_names_the_zone(jdbc):
     assert jdbc(body, "&timezone=Europe/Berlin", "Europe/Berlin") == ["true", "ok"]
 
 
+@each_jdbc
+@known_issue("the JDBC driver shifts a timestamp", fails_with="AssertionError.*10:20")
+def test_cli35_a_timestamp_is_read_as_itself_outside_utc(jdbc):
+    body = """var rows = c.createStatement().executeQuery("SELECT timestamp '2024-07-01 12:20'");
+        rows.next();
+        System.out.println(rows.getTimestamp(1));"""
+    assert jdbc(body, "", "Europe/Berlin") == ["2024-07-01 12:20:00.0"]
+
+
+def test_n43_other_java_clients_prepare_writes_without_opting_in(java, db):
+    body = """var allocator = new RootAllocator();
+        var at = Location.forGrpcInsecure(host, port);
+        var bare = new FlightSqlClient(FlightClient.builder(allocator, at).build());
+        bare.prepare("INSERT INTO t VALUES (2)").executeUpdate();
+        var bound = bare.prepare("INSERT INTO t VALUES (?)");
+        var values = VectorSchemaRoot.create(bound.getParameterSchema(), allocator);
+        ((IntVector) values.getVector(0)).setSafe(0, 3);
+        values.setRowCount(1);
+        bound.setParameters(values);
+        bound.executeUpdate();
+
+        var options = new HashMap<String, Object>();
+        AdbcDriver.PARAM_URI.set(options, "grpc+tcp://" + arguments[0]);
+        var plain = new FlightSqlDriver(allocator).open(options).connect().createStatement();
+        plain.setSqlQuery("INSERT INTO t VALUES (4)");
+        plain.prepare();
+        plain.executeUpdate();"""
+    java(maven.class_path(ADBC), body, ARROW_IMPORTS)
+    assert keys(db) == [1, 2, 3, 4]
+
+
 def found_by(jdbc, column: str, setters: list[str]) -> list[str]:
     return jdbc(
         f'var bound = c.prepareStatement("SELECT count(*) FROM t WHERE {column} = ?");'

@@ -129,7 +129,9 @@ class CutsABeginning(Proxy):
         insert(2),
         pytest.param(
             insert(3),
-            marks=known_issue("ADBC has fallen back to autocommit", fails_with=r"\(None, \[1, 2, 3"),
+            marks=known_issue(
+                "ADBC has fallen back to autocommit", fails_with=r"\(None, \[1, 2, 3"
+            ),
         ),
     ],
 )

@@ -82,8 +82,8 @@ impl Client {
         }
     }
 
-    /// Whether it binds an instant as the time on its own clock, and does not say in which zone.
-    pub fn binds_local_times(self) -> bool {
+    /// Before version 19, that shows only from its second call on. It runs nothing in its first.
+    pub fn is_jdbc(self) -> bool {
         self.library == Library::Jdbc || self.library == Library::Java && self.returns_cookies
     }
 
@@ -114,8 +114,7 @@ impl Client {
 
     /// `is_unlike_jdbc` says that the call has a form that Arrow's JDBC driver never sends.
     pub fn restrictions(self, is_unlike_jdbc: bool, is_uninformed: bool) -> Restrictions {
-        let may_be_jdbc =
-            self.library == Library::Jdbc || self.library == Library::Java && !is_unlike_jdbc;
+        let may_be_jdbc = self.library == Library::Jdbc || self.is_jdbc() && !is_unlike_jdbc;
         // ADBC asks once whether there are transactions, and takes any failure for a no.
         let ignores_rollbacks = self.is_adbc() && is_uninformed;
         Restrictions {
@@ -205,7 +204,7 @@ impl Restrictions {
         Err(Error::new(SqlState::READ_ONLY_TRANSACTION, message)
             .with_detail(
                 "It ignores setAutoCommit(false) and rollback(), and runs a batch without \
-                 parameters only once. Other Java clients' prepared statements can look like its own.",
+                 parameters only once. Other Java clients that return cookies can look like it.",
             )
             .with_hint(format!(
                 "Write with PostgreSQL's JDBC driver (org.postgresql:postgresql, \

@@ -138,7 +138,7 @@ impl Service {
         let is_unlike_jdbc = is_unprepared || prepared.binds_own_columns();
         let mut call = self.call(scope, is_unlike_jdbc);
         call.restrictions.needs_zone = !is_unlike_jdbc
-            && self.client.binds_local_times()
+            && self.client.is_jdbc()
             && prepared.own_types().any(|it| it == OwnType::Instant);
         if matches!(scope, Scope::Unnamed) && !is_unprepared && self.client.may_omit_transaction() {
             (call.scope, call.restrictions.may_be_beside_block) = (Scope::Open, true);
