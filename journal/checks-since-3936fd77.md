@@ -19,6 +19,21 @@ All were on a machine with a load of three times its cores, or more.
 
 A second reader found run10's test looser on slow runs, since it leaves out two kinds of thread. That of p41 is [reviewed below](#a-second-reading-of-the-changed-tests).
 
+## The suite with twice its processes
+
+These are all runs of the first phase of the Python tests with 32 processes, on 32 cores that other work kept at a load of 55 to 240.
+
+| Commit | Passed | Failed | Seconds |
+|---|---|---|---|
+| `1de9561b` | 8,107 | | 773 |
+| `1de9561b` | 8,107 | | 812 |
+| `1de9561b` | 8,106 | s41, by a remainder of [n35](bugs/n35-a-restarted-node-finds-its-port-taken.md) | 719 |
+| The same with that fix, `9d333f56` | 8,108 | | 564 |
+| The same | 8,108 | | 641 |
+| The same | 8,108 | | 533 |
+
+The scheduler's simulator passed 100,000 seeds from 74000000 on `f1659985`.
+
 ## Independent tests
 
 | Of | Commit | Found |
@@ -36,9 +51,13 @@ A second reader found run10's test looser on slow runs, since it leaves out two 
 | The fixes of files and of hiding views | `844c1bba` | lak18 to lak22, sec14 and sec15. Five came from the fixes. |
 | The fixes of SQL and of stalls | `844c1bba` | sql24 to sql26, and run16 |
 | The fixes of Flight SQL and of the catalog | `844c1bba` | ops52, and cli32 to cli34. None of 2,013 transactions was split, lost or doubled. |
+| Load, lost power and clocks: 33 runs, 93,414 statements, 1,142 faults | `1de9561b` | run17, run18, sto12, sto13, and rec31 to rec36. The record had no wrong row, loss or hang. Two runs failed by the test's own harness. 18 ordered answers of up to 623 s were exact. |
+| The fixes of files, hiding views and SQL | `1de9561b` | lak23 to lak26, sec16, sec17, sql27 and cli35. sec13, sec15, sql23, sql24, sql26, cli19, cli20, cli22 and k77 held. |
+| The operator's tools | `1de9561b` | ops57 to ops59. ops25, ops37, ops39 and ops43 held. Of 93 random histories, one failed by a refused `RECOVER`, eight ended unchecked and three were stopped. Nothing was lost in 16 runs with two primaries. |
+| Other cases of the known bugs | `1de9561b` | led19, cli37, gap10, and sql28 to sql31 |
 
 The reports of ops18, rec14, rec15 and rec18 to rec21 were lost with a machine before anybody had worked on them. They must be found again.
-No fix after `844c1bba` has had an independent test, nor have lak1, lak3, lak5, lak7, lak9, lak12 to lak14, led2 to led4 and led6.
+No fix after `1de9561b` has had an independent test.
 
 Leads that nobody has followed, each seen once or twice:
 
@@ -46,6 +65,15 @@ Leads that nobody has followed, each seen once or twice:
 - In another, `RECOVER` refused a history of renamed and copied workers as parted, and `ACCEPT` then gave up two confirmed rows.
 - A flipped bit in a worker's `cluster` file makes it exit as another cluster's.
 - A cursor beside a Flight SQL transaction, named like one inside it, is confirmed and dropped.
+
+Leads on `1de9561b`:
+
+- `BEGIN; COPY t TO …; DROP TABLE t; COMMIT` commits over another session's insert between the two. After `INSERT … SELECT` it fails with 40001.
+- Three finished queries' `cpu_seconds` differed from the sums over their steps.
+- Five uncommitted writes stayed `finished`, one of them after a lagging failover and `RECOVER`.
+- An export of 27 GB to one file filled a worker's disk of 1 GiB.
+- By reading, a task that needs a whole worker fails once other users' tasks have come in beside it 12 times. A scan of a 96 MiB page on 256 MiB, beside six and ten users, did not show that in 49 tries.
+- By reading, r12's fix puts a draining worker's copy on standby before the third copy exists.
 
 ### Errors under load, by cause
 
@@ -60,6 +88,21 @@ On `3936fd77`, faults caused 1,983 errors in 114,467 statements under 1,018 faul
 | A page that was lost with its worker and its coordinator | 5 |
 | p18, n23, rec29 | 2 each |
 | rec30, and a 53100 that is probably n21 | 1 each |
+
+| Cause | Errors on `1de9561b` |
+|---|---|
+| No connection could be made | 5,304 |
+| Asked for | 2,071 |
+| n23 | 976 |
+| p17 | 793 |
+| n20 | 52 |
+| A page that was lost with its worker and its coordinator | 22 |
+| rec34 | 10 |
+| p18, and the death of every coordinator | 9 each |
+| run18 | 8 |
+| p27 | 4 |
+| rec29, rec31 | 2 each |
+| rec36, and one that the checker took for rec6 | 1 each |
 
 ## A second reading of the changed tests
 
