@@ -10,6 +10,8 @@ Passing a `max_scratch_percent` that an administrator has lowered is still final
 **Cost.** A query that fits nowhere fails later, after it has filled each disk that it uses.
 
 **Left.** An exchange's files stay until their query ends, one key must fit one disk, and of several large queries the largest is evicted and not suspended. The documents state these limits.
+Each needs a feature: a task that spills to other workers' disks, and a query that gives up its files and waits for its turn.
+Two `test_n21_…` with `-m long` show them, and are expected to fail.
 
 **Tests.** `test_n21_…` in `tests/bugs/test_worker_room.py`. Two tests in `runtime/src/disk.rs` now expect `Failure::Outgrown`.
 

@@ -6,5 +6,5 @@
 
 **Cause.** Not found. Shares are of cores only, and not of disks or the network.
 
-**Test.** None. Two small scenes, with long tasks or two large joins beside 200 lookups on two workers, slowed them by less than three times, on a busy machine.
-`benchmarks.load` measures it.
+**Test.** `test_n45_…` in `tests/bugs/test_peak_hour.py`, with `-m long`, is expected to fail. Its one run gave 16 times, with the quick build on a busy machine, and had no control without the joins.
+Two smaller scenes, beside 200 lookups on two workers, slowed them by less than three times.

@@ -1,12 +1,19 @@
 """Queries that are longer than the time between two passing faults."""
 
+import contextlib
 import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+from benchmarks.recovery.__main__ import Bench
+from benchmarks.recovery.scenes import scenes
+from benchmarks.recovery.workload import Workload
+from harness import testbed
+from harness.client import Client
 from harness.cluster import Cluster
+from tests.bugs import known_issue
 
 ROWS = 60_000
 #: True of every row, and about ten seconds of work for all of them.
@@ -49,3 +56,32 @@ def test_n14_readers_of_a_shuffle_outlast_the_stalls_of_its_holders(tmp_path, st
         WHERE {DEAR}"""
     expected = [(ROWS, ROWS * (ROWS - 1) // 2, ROWS * 3 // 2)]
     assert answer_beside_stalls(tmp_path, sql, stall, 1) == expected
+
+
+@known_issue("starved workers repeat work", fails_with=r"assert \S+ < 0\.1", strict=False)
+@pytest.mark.long
+@pytest.mark.timeout(900)
+def test_n41_starved_workers_repeat_little_work_for_a_hot_key(tmp_path):
+    """It needs root and eight idle cores."""
+    shape = testbed.Shape(
+        workers=240,
+        cores=0.033,
+        mbit_per_second=100,
+        memory="768MiB",
+        nanoseconds_a_byte=4.2,
+        doubling_peers=420,
+    )
+    workload = Workload(tmp_path / "data", shape.workers, 60_000, 0.1)
+    answer = workload.write()
+    with (
+        testbed.TestBed(tmp_path / "cluster", shape, [workload.folder]) as bed,
+        contextlib.closing(Client(bed)) as client,
+    ):
+        for machine in bed.machines.values():
+            machine.cap()
+        workload.attach(client)
+        run = Bench(bed, client, answer, 420).run("calm", scenes(shape, 0)["calm"], 0)
+    assert run.outcome != "WRONG"
+    repeated = run.counts.repeated
+    assert repeated < 0.1
+    assert run.outcome == "exact"

@@ -10,6 +10,7 @@ import pytest
 from harness import namespaces
 from harness.cluster import Cluster, wait_until
 from harness.shell import Shell
+from tests.bugs import known_issue
 from tests.bugs.test_operators import outcome
 from tests.promises.power import hide_mounts
 
@@ -120,3 +121,35 @@ def test_led11_a_query_that_was_taken_over_keeps_only_its_own_files(tmp_path):
             assert files() == wanted and db.execute(owner).fetchall()
             assert sorted(numbers + [row[0] for row in rows]) == list(range(1, 400_001))
         wait_until(lambda: not files(), "the query's files to go")
+
+
+@known_issue("one key's rows must fit one disk", fails_with="DiskFull 53100")
+@pytest.mark.long
+def test_n21_one_key_has_the_room_that_many_keys_have(tmp_path):
+    rows = "SELECT x % {} AS k, md5(x::text) AS pad FROM generate_series(1, 1000000) x"
+    sql = f"""SELECT count(earlier)
+        FROM (SELECT lag(pad, 1, '') OVER (PARTITION BY k ORDER BY pad) AS earlier FROM ({rows}))"""
+    with (
+        Cluster(tmp_path, workers=4, slots=1, memory="192MiB", disk="40MiB") as cluster,
+        cluster.connect() as db,
+    ):
+        assert outcome(cluster, sql.format(1000)) == [(1_000_000,)]
+        assert db.execute(sql.format(1)).fetchall() == [(1_000_000,)]
+
+
+@known_issue("of several queries that fill a disk the largest fails", fails_with="DiskFull 53100")
+@pytest.mark.long
+def test_n21_queries_that_fit_a_disk_in_turn_all_end(tmp_path):
+    sql = "SELECT repeat(p, 8) FROM (SELECT md5(x::text) p FROM range(250000) t(x)) ORDER BY p"
+    with (
+        Cluster(tmp_path, workers=1, slots=1, memory="192MiB", disk="192MiB") as cluster,
+        ThreadPoolExecutor(6) as pool,
+    ):
+
+        def count_rows(user: str) -> str:
+            with cluster.connect(user=user) as db:
+                db.execute(f"BEGIN; DECLARE c CURSOR FOR {sql}")
+                return db.execute("MOVE ALL FROM c").statusmessage
+
+        assert pool.submit(count_rows, "alone").exception() is None
+        assert set(pool.map(count_rows, "abcdef")) == {"MOVE 250000"}
