@@ -570,3 +570,15 @@ def test_sto4_a_flipped_bit_in_the_last_commit_of_one_node_stops_nothing(cluster
     cluster.start()
     run(cluster, "INSERT INTO t VALUES (2)")
     assert run(cluster, "SELECT sum(n) FROM t") == [(3,)]
+
+
+@pytest.mark.parametrize("damage", ["another digit", "no text", "zeros"])
+def test_ops53_a_worker_whose_note_of_its_cluster_is_damaged_joins_and_mends_it(cluster, damage):
+    cluster.stop()
+    whole = (note := cluster.workers[0].dir / "cluster").read_bytes()
+    damaged = bytearray(whole)
+    damaged[14] ^= 1 if damage == "another digit" else 0x80
+    note.write_bytes(bytes(len(whole)) if damage == "zeros" else damaged)
+    cluster.start()
+    run(cluster, "INSERT INTO t VALUES (2)")
+    assert note.read_bytes() == whole

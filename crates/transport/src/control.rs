@@ -69,7 +69,7 @@ pub struct Allegiance {
 impl Allegiance {
     /// Another cluster is [`SqlState::INVALID_CATALOG_NAME`].
     pub fn check(&self, Host { name, cluster }: &Host) -> Result<()> {
-        if let Some(own) = self.cluster.as_ref().filter(|own| *own != cluster) {
+        if let Some(own) = self.cluster.as_ref().filter(|own| !is_same_cluster(own, cluster)) {
             let message = format!(
                 "the worker belongs to another cluster: its catalog is {own}, and that of {name} \
                  is {cluster}"
@@ -84,6 +84,15 @@ impl Allegiance {
             false => Ok(()),
         }
     }
+}
+
+/// So many characters of a cluster's random id tell it from any other. A worker's disk may have
+/// damaged the rest of its 36.
+pub const TELLING_CHARACTERS: usize = 28;
+
+fn is_same_cluster(noted: &str, id: &str) -> bool {
+    let alike = noted.chars().zip(id.chars()).filter(|(one, other)| one == other);
+    noted == id || alike.count() >= TELLING_CHARACTERS
 }
 
 fn put_standing(headers: &mut MetadataMap, standing: &impl Serialize) {

@@ -52,7 +52,7 @@ impl State {
 impl Coordinators {
     pub fn new(dir: &Path) -> Self {
         let cluster_file = dir.join(CLUSTER_FILE);
-        let cluster = std::fs::read_to_string(&cluster_file).ok().filter(|id| !id.is_empty());
+        let cluster = read_cluster_id(&cluster_file);
         Self { cluster_file, state: Mutex::new(State { cluster, ..State::default() }) }
     }
 
@@ -64,7 +64,7 @@ impl Coordinators {
     fn admit(&self, host: &Host) -> Result<()> {
         let mut state = self.state.lock();
         state.allegiance().check(host)?;
-        if state.cluster.is_none() {
+        if state.cluster.as_ref() != Some(&host.cluster) {
             let draft = self.cluster_file.with_extension("new");
             std::fs::write(&draft, &host.cluster)
                 .and_then(|()| std::fs::rename(&draft, &self.cluster_file))
@@ -83,6 +83,15 @@ impl Coordinators {
         let listed = state.listed.iter().filter(|(name, _)| !state.joined.contains(*name));
         listed.map(|(_, address)| address.clone()).collect()
     }
+}
+
+/// `None` if there is none, or if damage has left too little of it to tell the cluster by.
+fn read_cluster_id(file: &Path) -> Option<String> {
+    let is_of_an_id = |byte: &u8| byte.is_ascii_hexdigit() || *byte == b'-';
+    let bytes = std::fs::read(file).ok()?;
+    let id = bytes.iter().map(|byte| if is_of_an_id(byte) { char::from(*byte) } else { '?' });
+    (id.clone().filter(|it| *it != '?').count() >= control::TELLING_CHARACTERS)
+        .then(|| id.collect())
 }
 
 /// Works until all streams have ended while `draining`. Fails only if the worker's folder belongs
