@@ -19,3 +19,7 @@ When the first woke, the next `FETCH` got 55006.
 the error, and now asks for the whole answer.
 
 **Not chosen, for writes.** To run one again when its owner wakes. The history has called it `failed` by then, so somebody may have made it again, and an old owner is promised to commit no write.
+
+To keep its files and let it commit when it wakes breaks the same promise, which `test_a_coordinator_that_sleeps_for_30_s_wakes_to_no_effect` checks. To leave the write `running` breaks another:
+that a dead coordinator's write is `failed` within about 10 s, by which its client learns that it may be made again. Nothing tells the two coordinators apart, so one of the three must give way.
+`test_p27_so_does_a_write` is expected to fail.

@@ -31,6 +31,7 @@ from tests.bugs import known_issue, test_security, test_stability
 from tests.bugs.test_files import attach, may_refuse, write
 from tests.bugs.test_promises import HOLD_SYNCS
 from tests.bugs.test_storage import run, small_cluster
+from tests.bugs.test_upgrade import in_catalog
 
 ROWS = 300_000
 WIDE = f"SELECT n, repeat('x', 500) FROM generate_series(1, {ROWS}) g(n)"
@@ -48,6 +49,22 @@ def test_p27_a_query_outlives_a_pause_of_its_coordinator(tmp_path):
             sleeper.resume()
             assert connection.execute("MOVE ALL IN c").statusmessage == f"MOVE {ROWS - 1}"
         assert run(cluster, failed) == []
+
+
+@known_issue("the others give up a silent coordinator's writes", fails_with="40001: .*silent")
+def test_p27_so_does_a_write(tmp_path):
+    closed = "SELECT 1 FROM epochs WHERE closed = 1"
+    with small_cluster(tmp_path, coordinators=2) as cluster:
+        with contextlib.closing(cluster.connect(sleeper := cluster.coordinator)) as connection:
+            connection.execute("CREATE TABLE t (n INT)")
+            connection.execute("BEGIN; INSERT INTO t VALUES (1)")
+            before = in_catalog(cluster, closed)
+            sleeper.pause()
+            with contextlib.suppress(TimeoutError):
+                wait_until(lambda: in_catalog(cluster, closed) != before, "it to be given up", 30)
+            sleeper.resume()
+            connection.execute("COMMIT")
+        assert run(cluster, "SELECT n FROM t") == [(1,)]
 
 
 def test_c27_the_median_of_one_large_group_spills(tmp_path):

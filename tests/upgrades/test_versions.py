@@ -161,3 +161,29 @@ def test_q132_a_timestamp_of_an_early_version_is_one_key_with_its_cast(tmp_path)
 def test_q132_so_it_is_once_it_is_made_again(tmp_path):
     again = f"CREATE OR REPLACE TABLE {PRECISE} AS SELECT v::timestamp(6) FROM {PRECISE}"
     assert answer_after_upgrade("40717ff6", tmp_path, again, KEYS) == (2,)
+
+
+TWENTY = '"of numeric(38, 20)"'
+TOO_SMALL = [
+    f"INSERT INTO {TWENTY} (n, v) VALUES (9, 1e-21)",
+    f"SELECT v = 0 FROM {TWENTY} WHERE n = 9",
+]
+
+
+@known_issue("n9: nothing stored says that the column has a scale", fails_with=r"\(False,\) ==")
+def test_n9_a_column_of_twenty_decimals_still_rounds_after_an_upgrade(tmp_path):
+    assert answer_after_upgrade("2a11e0a", tmp_path, *TOO_SMALL) == (True,)
+
+
+def test_n9_so_it_does_once_it_is_made_again(tmp_path):
+    again = f"CREATE OR REPLACE TABLE {TWENTY} AS SELECT n, v::numeric(38, 20) FROM {TWENTY}"
+    assert answer_after_upgrade("2a11e0a", tmp_path, again, *TOO_SMALL) == (True,)
+
+
+def test_n9_that_version_stored_it_exactly_like_a_plain_numeric(tmp_path):
+    unpack("2a11e0a", tmp_path)
+    stored = """SELECT schema, rules FROM tables JOIN stored_tables USING (id)
+        WHERE name IN ('of numeric', 'of numeric(38, 20)')"""
+    with contextlib.closing(sqlite3.connect(next(tmp_path.rglob("catalog.db")))) as catalog:
+        one, other = catalog.execute(stored)
+    assert one == other
