@@ -59,11 +59,10 @@ The scheduler's simulator passed 100,000 seeds from 74000000 on `f1659985`.
 The reports of ops18, rec14, rec15 and rec18 to rec21 were lost with a machine before anybody had worked on them. They must be found again.
 No fix after `1de9561b` has had an independent test.
 
+Three leads about the operator's tools became [ops53](bugs/ops53-a-damaged-cluster-file.md), [ops54](bugs/ops54-a-recovery-refuses-renamed-workers.md) and [ops55](bugs/ops55-renamed-workers-and-an-emptied-disk.md).
+
 Leads that nobody has followed, each seen once or twice:
 
-- Two of 24 random histories of an operator stopped with 55000, after all workers were renamed and one disk was emptied.
-- In another, `RECOVER` refused a history of renamed and copied workers as parted, and `ACCEPT` then gave up two confirmed rows.
-- A flipped bit in a worker's `cluster` file makes it exit as another cluster's.
 - A cursor beside a Flight SQL transaction, named like one inside it, is confirmed and dropped.
 
 Leads on `1de9561b`:
@@ -122,7 +121,8 @@ The reader had written none of these changes.
 
 If there is one history and the last recovery gives no proof, the simulation now demands that the catalog has every confirmed change. It excuses the missing proof only if a replica of the final set is away,
 or if the rest of the history was forced and may be a trial's. That excuse is wider than before in one case, which is [ops41](bugs/ops41-a-rehearsed-recovery-replaces-the-catalog.md)'s cost:
-an unconfirmed first commit after a doubtful proof. A second reader found it justified, but too wide: `may_be_a_trial` does not check that the history was forced without the replicas. That is still to be narrowed.
+an unconfirmed first commit after a doubtful proof. A second reader found it justified, but too wide, since `may_be_a_trial` did not check that the history was forced without the replicas.
+It now does, from the disks themselves: no quorum of the catalog's set may have a commit of the forced part.
 
 Of two bugs of the [unreleased work](unreleased-work.md), one showed here and is [sto11](bugs/sto11-small-files-move-back-and-forth.md). The drain that races its reader had been fixed with
 [run1](bugs/run1-a-reader-is-not-woken.md). Its new test in `test_takeover.py` passed ten times, and was not run without the fix.

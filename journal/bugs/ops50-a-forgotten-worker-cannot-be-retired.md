@@ -8,6 +8,6 @@
 
 **Fix.** The catalog keeps the names of the last 4,096 such workers. A misspelled name is still refused.
 
-**Cost.** A new table, `former_workers`. Backups have it, and the replicas do not.
+**Cost.** A new table, `former_workers`. Backups have it, and since [ops58](ops58-a-recovery-forgets-former-workers.md) the replicas do.
 
 **Tests.** `test_ops50_…` in `tests/bugs/test_retirement.py`.

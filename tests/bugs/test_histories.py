@@ -694,3 +694,22 @@ def test_ops32_changes_go_on_when_two_of_three_workers_run_again(tmp_path):
         cluster.restart(cluster.workers[0])
         await_state(cluster, cluster.workers[:1], "active")
         run(cluster, SOON + "CREATE VIEW v AS SELECT 1")
+
+
+def test_sto13_a_new_cluster_outlives_a_kill_before_its_first_commit_reaches_a_disk(tmp_path):
+    """A folder in the place of a replica's draft holds that commit back."""
+    with started(tmp_path, workers=1, catalog="sqlite") as cluster:
+        kill_all(cluster)
+        cluster.set_catalog_aside("unused")
+        shutil.rmtree((worker := cluster.workers[0]).dir)
+        cluster.restart(worker)
+        wait_until((worker.dir / "tables/stamp").exists, "its folder")
+        (draft := worker.dir / ".pivotwell-archive.new").mkdir()
+        cluster.restart(cluster.coordinator, empty_disk=True)
+        await_workers(cluster, 1)
+        await_replicas(cluster, [worker])
+        kill_all(cluster)
+        assert not records(worker)
+        draft.rmdir()
+        start_with(cluster, [worker], empty_disk=False)
+        assert run(cluster, "CREATE VIEW v AS SELECT 1") == []

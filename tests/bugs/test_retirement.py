@@ -214,3 +214,23 @@ def test_ops50_a_forgotten_worker_can_be_retired_after_a_restart(tmp_path, catal
         begin_to_retire(cluster, worker)
         cluster.restart(worker)
         await_state(cluster, [worker], "retired")
+
+
+@on_each_catalog
+def test_ops58_a_forgotten_worker_can_be_retired_after_a_recovery(tmp_path, catalog):
+    listed = "SELECT 1 FROM disks WHERE name = 'later'"
+    soon = {"PIVOTWELL_REPAIR_AFTER_SECONDS": "2"}
+    with started(tmp_path, workers=3, catalog=catalog, environment=soon) as cluster:
+        backup = back_up(cluster)
+        later = add_worker(cluster, "later", tmp_path / "later")
+        await_replicas(cluster, [*cluster.workers, later])
+        later.kill()
+        await_replicas(cluster, cluster.workers)
+        wait_until(lambda: not in_catalog(cluster, listed), "its disk to be forgotten")
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        replace_catalog(cluster, backup)
+        start_with(cluster, cluster.workers)
+        assert run(cluster, RECOVER) == []
+        begin_to_retire(cluster, later)
+        cluster.restart(later)
+        await_state(cluster, [later], "retired")

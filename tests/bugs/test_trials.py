@@ -1,10 +1,14 @@
 """A folder from the trial of a backup joins the cluster, and looks like one of its own."""
 
+import concurrent.futures
 import shutil
+from pathlib import Path
 
 import pytest
 
-from tests.bugs.test_catalog import kill_all
+from harness.cluster import Cluster, Node, wait_until
+from tests.bugs import known_issue
+from tests.bugs.test_catalog import kill_all, state_of
 from tests.bugs.test_histories import (
     AHEAD,
     add_worker,
@@ -25,6 +29,7 @@ from tests.bugs.test_recovery import (
     started,
 )
 from tests.bugs.test_storage import error_of, run
+from tests.test_catalog_quorum import await_replicas, rename
 
 
 @pytest.mark.parametrize("case", ["a failover", "a restore"])
@@ -51,6 +56,79 @@ def test_ops40_a_trials_worker_with_a_replicas_name_replaces_no_history(tmp_path
         assert "have parted" in str(error_of(cluster, RECOVER))
         assert run(cluster, ACCEPT) == []
         assert run(cluster, NUMBERS) == [(1,)]
+
+
+def await_one_commit(cluster: Cluster) -> None:
+    """A quorum confirms a commit, and the other disks learn of it soon after."""
+    stamps = [it.dir / "tables/stamp" for it in cluster.workers]
+    wait_until(lambda: len({it.read_text()[:16] for it in stamps}) == 1, "all to catch up")
+
+
+def replace_by_tried_copies(cluster: Cluster, workers: list[Node], folder: Path) -> Path:
+    """Leaves the cluster stopped, and these workers on copies of their whole folders, on which a
+    backup was accepted and `t` dropped. Returns that backup."""
+    run(cluster, "CREATE TABLE t WITH (copies = 3) AS SELECT 1 AS n")
+    await_replicas(cluster, cluster.workers)
+    backup = back_up(cluster)
+    run(cluster, "INSERT INTO t VALUES (2)")
+    await_one_commit(cluster)
+    kill_all(cluster)
+    trial = copy_of(backup, folder, workers=len(workers))
+    for worker in workers:
+        with_flags(worker, dir=shutil.copytree(worker.dir, trial.folder / worker.name))
+    with trial:
+        run(trial, ACCEPT)
+        run(trial, "DROP TABLE t")
+    return backup
+
+
+@pytest.mark.parametrize("catalog", ["in use", "restored"])
+def test_ops40_nor_does_a_copy_that_has_a_replicas_disk_id_too(tmp_path, catalog):
+    with started(tmp_path, workers=3) as cluster:
+        backup = replace_by_tried_copies(cluster, cluster.workers[:1], tmp_path / "trial")
+        if catalog == "restored":
+            replace_catalog(cluster, backup)
+        start_with(cluster, cluster.workers)
+        await_state(cluster, cluster.workers[:1], AHEAD)
+        assert "have parted" in str(error_of(cluster, RECOVER))
+        if catalog == "restored":
+            assert "Nothing has been given up" in str(error_of(cluster, ACCEPT))
+            cluster.stop()
+            cluster.start()
+        assert run(cluster, RECOVER if catalog == "restored" else ACCEPT) == []
+        assert run(cluster, NUMBERS) == [(1,), (2,)]
+
+
+def test_ops40_replicas_that_join_late_disown_what_was_recovered_from_such_a_copy(tmp_path):
+    with started(tmp_path, workers=3) as cluster:
+        copy, *late = cluster.workers
+        backup = replace_by_tried_copies(cluster, [copy], tmp_path / "trial")
+        replace_catalog(cluster, backup)
+        start_with(cluster, [copy])
+        await_state(cluster, [copy], AHEAD)
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            recovering = pool.submit(error_of, cluster, RECOVER)
+            await_state(cluster, [copy], "active")
+            for worker in late:
+                cluster.restart(worker)
+            assert "may be a backup's trial" in str(recovering.result())
+        start_with(cluster, cluster.workers)
+        assert state_of(cluster, NUMBERS) == "55000"
+
+        lose_catalog(cluster, backup)
+        assert run(cluster, RECOVER) == []
+        assert run(cluster, NUMBERS) == [(1,), (2,)]
+
+
+@known_issue("copies of most replicas look like a cluster that has moved", fails_with="the trial")
+def test_ops40_nor_do_copies_of_most_replicas(tmp_path):
+    """The same steps are a move of the cluster, whose changes a recovery must bring back."""
+    with started(tmp_path, workers=3) as cluster:
+        copies = cluster.workers[:2]
+        replace_catalog(cluster, replace_by_tried_copies(cluster, copies, tmp_path / "trial"))
+        start_with(cluster, cluster.workers)
+        await_state(cluster, copies, AHEAD)
+        assert state_of(cluster, RECOVER) == "55000", "it took the trial"
 
 
 @pytest.mark.parametrize("name", ["spare", "worker-0"])
@@ -124,4 +202,39 @@ def test_ops52_a_rehearsal_does_not_replace_a_cluster_that_has_moved(tmp_path, h
         await_workers(cluster, 4)
         assert "have parted" in str(error_of(cluster, RECOVER))
         assert run(cluster, ACCEPT) == []
+        assert run(cluster, NUMBERS) == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("catalog", ["in use", "restored"])
+def test_ops57_a_rehearsal_under_other_names_replaces_no_cluster_that_is_late(tmp_path, catalog):
+    with started(tmp_path, workers=3) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        backup = back_up(cluster)
+        run(cluster, "INSERT INTO t VALUES (2)")
+        await_one_commit(cluster)
+        kill_all(cluster)
+        trial = copy_of(backup, tmp_path / "trial", workers=3)
+        for worker in cluster.workers:
+            shutil.copytree(worker.dir, trial.folder / worker.name)
+            (trial.folder / worker.name / "tables/disk").unlink()
+        with trial:
+            run(trial, RECOVER)
+            for worker in trial.workers:
+                rename(worker, f"trial-{worker.name}")
+                trial.restart(worker)
+            await_replicas(trial, trial.workers)
+            run(trial, "DROP TABLE t")
+            await_one_commit(trial)
+        if catalog == "restored":
+            replace_catalog(cluster, backup)
+        start_with(cluster, cluster.workers[:1], empty_disk=False)
+        await_state(cluster, [add_worker(cluster, "spare", trial.workers[0].dir)], AHEAD)
+        assert state_of(cluster, RECOVER) == "55000"
+        for worker in cluster.workers[1:]:
+            cluster.restart(worker)
+        await_workers(cluster, 4)
+        if catalog == "restored":
+            assert "may be a backup's trial" in str(error_of(cluster, ACCEPT))
+            lose_catalog(cluster, backup)
+        assert run(cluster, RECOVER if catalog == "restored" else ACCEPT) == []
         assert run(cluster, NUMBERS) == [(1,), (2,)]

@@ -35,7 +35,7 @@ impl Catalog {
             forget_running_queries(db)?;
             replica_set::load(db)?
                 .forced(&present)
-                .map_or(Ok(()), |it| replica_set::save(db, &it))?;
+                .map_or(Ok(()), |it| replica_set::save(db, &it, heard))?;
             begin_lineage(db)
         })
     }

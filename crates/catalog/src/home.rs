@@ -13,6 +13,8 @@ const HOME: &str = "home";
 pub(crate) const COPY: &str = "copy";
 /// It is 1 from when a coordinator finds the catalog stale until the next proof.
 const FOUND_STALE: &str = "found stale";
+/// It is 1 from a recovery that the replicas may yet disown until the next proof.
+pub(crate) const TENTATIVE: &str = "tentative";
 /// No database has it.
 const NOWHERE: u64 = i64::MAX as u64;
 
@@ -43,10 +45,18 @@ impl Catalog {
     /// Notes that it is the cluster's catalog where it is, if that is still where it was in `period`.
     pub fn settle(&self, period: Period) -> Result<()> {
         self.note_staleness(false)?;
+        if self.is_tentative()? {
+            self.database().write_rows(Durability::Now, |db| set_counter(db, TENTATIVE, 0))?;
+        }
         match homes(self.database())? {
             (noted, now) if noted == now || self.period() != period => Ok(()),
             (_, now) => self.database().write_rows(Durability::Now, |db| note(db, now)),
         }
+    }
+
+    /// See [`pivotwell_replication::Standing::is_tentative`].
+    pub fn is_tentative(&self) -> Result<bool> {
+        self.database().read(|db| Ok(db.counter(TENTATIVE)? > 0))
     }
 
     /// For `backup`, which asks no replica.
@@ -93,7 +103,7 @@ fn note(db: &Transaction, home: u64) -> Result<()> {
     set_counter(db, HOME, home)
 }
 
-fn set_counter(db: &Transaction, name: &str, value: u64) -> Result<()> {
+pub(crate) fn set_counter(db: &Transaction, name: &str, value: u64) -> Result<()> {
     let sql = "INSERT INTO counters VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET value = $2";
     db.execute(sql, &values![name, value]).map(drop)
 }

@@ -26,8 +26,8 @@ pub(crate) use self::changes::{
     has_more_copies, has_rows_since, mark_dropped, revise_in, save_written,
 };
 pub(crate) use self::disks::check as check_disks;
-pub(crate) use self::disks::note_present;
 pub use self::disks::{Checked, disks_changed};
+pub(crate) use self::disks::{note_present, rename_with_set};
 pub use self::epochs::SignOfLife;
 pub(crate) use self::epochs::{CommitIds, add_epochs, read_epochs};
 pub use self::kept::is_uncommitted;

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::backup::insert;
 use crate::giving_up::{note_forced, read_history};
 use crate::history::forget_running_queries;
+use crate::home::{TENTATIVE, set_counter};
 use crate::manifests::{REVISION, add_epochs, read_epochs};
 use crate::migrations::LAYOUT;
 use crate::replica_keys::{Keys, publish_key};
@@ -27,13 +28,14 @@ const LINEAGE: &str = "lineage";
 pub(crate) const RECOVERIES: &str = "recoveries";
 const GIVEN_UP: &str = "given_up_commits";
 const LAST_FORCED: &str = "last_forced";
+const FORMER_WORKERS: &str = "former_workers";
 const COUNTERS: [&str; 4] = [REVISION, "tables", "views", "users"];
 /// Columns of `tables`.
 const SCHEMA: usize = 4;
 const STATISTICS: usize = 6;
 
 /// The small tables, of which a record has all of these rows or none.
-const WHOLE: [(&str, &str, Sent); 11] = [
+const WHOLE: [(&str, &str, Sent); 12] = [
     ("views", "true", Sent::WithViews),
     ("users", "true", Sent::WithUsers),
     ("grants", "true", Sent::WithUsers),
@@ -41,6 +43,7 @@ const WHOLE: [(&str, &str, Sent); 11] = [
     ("secrets", "name <> 'archive'", Sent::WithUsers),
     ("table_counts", "auto_analyze IS NOT NULL", Sent::Always),
     ("disks", "true", Sent::Always),
+    (FORMER_WORKERS, "true", Sent::OnceForgotten),
     ("backups", "true", Sent::Always),
     (replica_set::TABLE, "true", Sent::Always),
     (GIVEN_UP, "true", Sent::Always),
@@ -50,6 +53,7 @@ const WHOLE: [(&str, &str, Sent); 11] = [
 enum Sent {
     WithViews,
     WithUsers,
+    OnceForgotten,
     Always,
 }
 
@@ -139,8 +143,9 @@ impl Catalog {
             all.save(db, &own.epochs, &history.epochs)?;
             let set = history.set_after_recovery(&own, standing);
             if set != history.set && !set.members.is_empty() {
-                replica_set::save(db, &set)?;
+                replica_set::save(db, &set, &[])?;
             }
+            set_counter(db, TENTATIVE, standing.is_tentative.into())?;
             crate::manifests::close_open_backups(db)?;
             self.repeat_reset(db)?;
             Ok(true)
@@ -175,11 +180,14 @@ impl Changes {
         let counters @ [_, _, views, users] = [revision?, table_ids?, views?, users?];
         let (tables, version) = read_tables(db, head.map_or(0, |it| it.versions[0]))?;
         let (stored_tables, stored_files) = read_manifests(db, since)?;
+        let sql = "SELECT coalesce(max(forgotten), 0) FROM former_workers";
+        let last_forgotten = db.value::<u64>(sql, &[])?;
         let mut whole = BTreeMap::new();
         for (table, condition, sent) in WHOLE {
             let is_sent = head.is_none_or(|head| match sent {
                 Sent::WithViews => head.versions[1] != views,
                 Sent::WithUsers => head.versions[2] != users,
+                Sent::OnceForgotten => last_forgotten > Some(since),
                 Sent::Always => true,
             });
             if is_sent {
@@ -255,6 +263,10 @@ impl Changes {
         insert(db, "stored_files", files().map(|(_, row)| row))?;
         db.execute("DELETE FROM table_counts", &[])?;
         for (table, condition, _) in WHOLE {
+            // The replica of an earlier version does not list them.
+            if table == FORMER_WORKERS && !self.whole.contains_key(table) {
+                continue;
+            }
             db.execute(&format!("DELETE FROM {table} WHERE {condition}"), &[])?;
             insert(db, table, self.whole.get(table).into_iter().flatten())?;
         }
@@ -363,7 +375,8 @@ fn of_strangers(own: &History) -> Error {
     parted().with_hint(format!(
         "Too few of the catalog's own replicas ({replicas}) are known to have followed the other history, \
          which may be a backup's trial. If it is, stop its workers and restart the coordinators. If \
-         not, start the catalog's replicas, or empty workers under their names, and try again."
+         not, start the catalog's replicas, or empty workers under their names, and try again \
+         with a restored backup."
     ))
 }
 

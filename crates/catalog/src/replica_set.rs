@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use pivotwell_protocol::{Error, Result, SqlState};
+use pivotwell_protocol::{Error, Holder, Result, SqlState};
 use pivotwell_replication::{Replica, ReplicaSet};
 
 use crate::giving_up::note_forced;
+use crate::manifests::rename_with_set;
 use crate::{Cached, Catalog, Row, Transaction, values};
 
 pub(crate) const TABLE: &str = "catalog_replicas";
@@ -29,13 +30,25 @@ impl Catalog {
     }
 
     /// Commits `next`. Says whether it has: it does not if the set is no longer the `expected` one.
-    pub fn change_replica_set(&self, expected: &RecordedSet, next: &ReplicaSet) -> Result<bool> {
-        self.replace_replica_set(expected, |db| save(db, next))
+    pub fn change_replica_set(
+        &self,
+        expected: &RecordedSet,
+        next: &ReplicaSet,
+        present: &[Arc<Holder>],
+    ) -> Result<bool> {
+        self.replace_replica_set(expected, |db| save(db, next, present))
     }
 
     /// The same at an administrator's word, where `expected` has no quorum.
-    pub fn force_replica_set(&self, expected: &RecordedSet, next: &ReplicaSet) -> Result<bool> {
-        self.replace_replica_set(expected, |db| note_forced(db).and_then(|()| save(db, next)))
+    pub fn force_replica_set(
+        &self,
+        expected: &RecordedSet,
+        next: &ReplicaSet,
+        present: &[Arc<Holder>],
+    ) -> Result<bool> {
+        self.replace_replica_set(expected, |db| {
+            note_forced(db).and_then(|()| save(db, next, present))
+        })
     }
 
     fn replace_replica_set(
@@ -72,7 +85,9 @@ pub(crate) fn of_rows(rows: &[Row]) -> Result<ReplicaSet> {
     Ok(set)
 }
 
-pub(crate) fn save(db: &Transaction, set: &ReplicaSet) -> Result<()> {
+/// Of the disks that are `present`, some may have stood in for their former names until now.
+pub(crate) fn save(db: &Transaction, set: &ReplicaSet, present: &[Arc<Holder>]) -> Result<()> {
+    rename_with_set(db, set, present)?;
     db.execute("DELETE FROM catalog_replicas", &[])?;
     for (list, is_previous) in [(&set.members, false), (&set.previous, true)] {
         let rows = list.iter().map(|it| values![it.worker, is_previous, it.zone]);

@@ -15,7 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folder::absent_is_fine;
 
-/// The revision, the epoch, the time of writing, a hash of the worker's name and a checksum, in hexadecimal.
+/// The revision, the epoch, the time of writing, a hash of the worker's name, [`ReplicaStatus::copied_at`]
+/// and a checksum, in hexadecimal.
 const COMMIT_ID: &str = "stamp";
 /// One worker's name on each line.
 const REPLICA_SET: &str = ".pivotwell-replica-set";
@@ -25,6 +26,7 @@ pub struct LastCommit {
     id: Option<CommitId>,
     replica_set: Vec<String>,
     was_put_back: bool,
+    copied_at: u64,
     /// Hashes of the worker's name: now, and when the disk was last told.
     name: u64,
     told_as: u64,
@@ -49,7 +51,8 @@ impl LastCommit {
         };
         let replica_set = text(REPLICA_SET)?.lines().map(str::to_owned).collect();
         let told_as = numbers.get(3).copied().unwrap_or(name);
-        Ok(Self { folder: folder.to_owned(), id, replica_set, was_put_back, name, told_as })
+        let (folder, copied_at) = (folder.to_owned(), numbers.get(4).copied().unwrap_or(0));
+        Ok(Self { folder, id, replica_set, was_put_back, copied_at, name, told_as })
     }
 
     pub fn id(&self) -> Option<CommitId> {
@@ -62,6 +65,7 @@ impl LastCommit {
             last_commit: replica.head.map(|head| head.commit).max(self.id),
             replica_set: self.replica_set.clone(),
             was_put_back: self.was_put_back,
+            copied_at: self.copied_at,
             was_renamed: self.told_as != self.name,
             ..replica
         }
@@ -78,6 +82,9 @@ impl LastCommit {
                     .write_all(replica_set.join("\n").as_bytes())?;
                 self.replica_set = replica_set.to_vec();
             }
+            if self.was_put_back {
+                self.copied_at = id.revision;
+            }
             (self.id, self.was_put_back, self.told_as) = (Some(id), false, self.name);
         }
         self.write()
@@ -91,8 +98,8 @@ impl LastCommit {
             let written = if self.was_put_back { 0 } else { now.as_micros() };
             let line = |id: CommitId| {
                 let words = format!(
-                    "{:016x} {} {written:016x} {:08x}",
-                    id.revision, id.epoch, self.told_as
+                    "{:016x} {} {written:016x} {:08x} {:016x}",
+                    id.revision, id.epoch, self.told_as, self.copied_at
                 );
                 format!("{words} {:016x}\n", xxh3_64(words.as_bytes()))
             };
@@ -102,12 +109,12 @@ impl LastCommit {
     }
 }
 
-/// `None` if the line is damaged. Earlier versions wrote no checksum.
+/// Without the checksum, which no line of up to four numbers has. `None` if the line is damaged.
 fn numbers_in(line: &str) -> Option<Vec<u64>> {
     let numbers = line.split_whitespace().map(|word| u64::from_str_radix(word, 16).ok());
-    let numbers: Vec<_> = numbers.collect::<Option<_>>()?;
+    let mut numbers: Vec<_> = numbers.collect::<Option<_>>()?;
     let checked = line.rsplit_once(' ').map(|(words, _)| xxh3_64(words.as_bytes()));
-    numbers.get(4).is_none_or(|&checksum| checked == Some(checksum)).then_some(numbers)
+    (numbers.len() <= 4 || numbers.pop() == checked).then_some(numbers)
 }
 
 #[cfg(test)]
@@ -130,6 +137,8 @@ mod tests {
         assert!(read().was_put_back);
         read().advance(id, &set).unwrap();
         assert!(!read().was_put_back);
+        read().advance(CommitId { revision: 9, ..id }, &set).unwrap();
+        assert_eq!(read().copied_at, 7);
     }
 
     #[test]
@@ -171,5 +180,11 @@ mod tests {
         let last = LastCommit::read(dir.path(), "a").unwrap();
         assert_eq!(last.id, Some(CommitId { revision: 31, epoch: EpochId(255) }));
         assert!(!last.was_put_back);
+
+        let words = "000000000000001f 00000000000000ff 7fffffffffffffff 00000001";
+        let line = format!("{words} {:016x}\n", xxh3_64(words.as_bytes()));
+        fs::write(dir.path().join(COMMIT_ID), line).unwrap();
+        let checked = LastCommit::read(dir.path(), "a").unwrap();
+        assert_eq!((checked.id, checked.told_as, checked.copied_at), (last.id, 1, 0));
     }
 }

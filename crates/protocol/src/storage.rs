@@ -67,7 +67,8 @@ pub struct CommitId {
 impl CommitId {
     /// Whether a catalog that has the commits `latest` has this one.
     pub fn is_implied_by(self, latest: &[Self]) -> bool {
-        latest.iter().any(|it| it.epoch == self.epoch && it.revision >= self.revision)
+        self.revision == 0
+            || latest.iter().any(|it| it.epoch == self.epoch && it.revision >= self.revision)
     }
 }
 
@@ -213,6 +214,8 @@ pub struct ReplicaStatus {
     pub replica_set: Vec<String>,
     /// Its folder has been put back from a copy since it was last told, so it may have forgotten more.
     pub was_put_back: bool,
+    /// The first revision that it was told of after it had last been put back, or else 0.
+    pub copied_at: u64,
     /// Its worker had another name when it was last told, so it knows nothing of what this name was sent.
     pub was_renamed: bool,
     /// Its worker has been stopped, paused or cut off since it was last told.

@@ -6,7 +6,7 @@
 
 use pivotwell_protocol::{CommitId, ReplicaStatus};
 
-use crate::{Epochs, Origin, ReplicaSet, has_leapt};
+use crate::{Epochs, Evidence, Origin, ReplicaSet, Verdict, has_leapt, judge};
 
 /// The commits of a catalog or of a replica.
 #[derive(Clone, Debug, Default)]
@@ -24,10 +24,13 @@ pub struct Standing {
     pub has_moved: bool,
     /// A quorum of its own replicas has gone over to the other history.
     pub is_deserted: bool,
-    /// At least one has, with the disk that the catalog knows.
+    /// At least one has, with the very disk that the catalog knows. Or most have, with disks that have moved.
     pub has_a_deserter: bool,
     /// The replicas show that the other history may be a trial's, or those that are away still may.
     pub is_upheld: bool,
+    /// Only a copy of a replica's disk, or the replicas' absence, speaks for the other history, and they may yet
+    /// [disown](History::judge_tentative) it. A restored backup takes it, since that can be restored again.
+    pub is_tentative: bool,
 }
 
 /// What the disk that has a worker's name can say of a history, with its last commit.
@@ -35,29 +38,48 @@ pub struct Standing {
 pub enum Witness {
     Unheard,
     Empty,
-    /// It has been put back from a copy, or renamed.
+    /// A stranger that has been put back from a copy, or renamed.
     Suspect(CommitId),
     /// The catalog does not list it under that name, so it is new or a trial's.
     Stranger(CommitId),
+    /// It has the id of the listed disk, and has been copied or renamed since. So has a trial's copy of it.
+    Moved {
+        last: CommitId,
+        can_vouch: bool,
+    },
     Listed(CommitId),
 }
 
 impl Witness {
-    pub fn of(status: &ReplicaStatus, is_listed: bool) -> Self {
+    pub fn of(status: &ReplicaStatus, is_listed: bool, catalog: &History) -> Self {
+        let can_vouch = !status.is_suspect();
+        let was_copied_since = status.copied_at >= catalog.last_revision().max(1);
         match status.last_commit {
             None => Self::Empty,
-            Some(last) if status.is_suspect() => Self::Suspect(last),
-            Some(last) if is_listed => Self::Listed(last),
-            Some(last) => Self::Stranger(last),
+            Some(last) if is_listed && can_vouch && !was_copied_since => Self::Listed(last),
+            Some(last) if is_listed => Self::Moved { last, can_vouch },
+            Some(last) if can_vouch => Self::Stranger(last),
+            Some(last) => Self::Suspect(last),
         }
     }
 
-    /// As far as it can vouch for it.
     fn last_commit(self) -> Option<CommitId> {
         match self {
-            Self::Stranger(last) | Self::Listed(last) => Some(last),
-            _ => None,
+            Self::Unheard | Self::Empty => None,
+            Self::Suspect(last)
+            | Self::Stranger(last)
+            | Self::Moved { last, .. }
+            | Self::Listed(last) => Some(last),
         }
+    }
+
+    /// Its last commit, if its name cannot have been sent a later one.
+    fn vouched_commit(self) -> Option<CommitId> {
+        self.last_commit().filter(|_| !self.is_suspect())
+    }
+
+    fn is_suspect(self) -> bool {
+        matches!(self, Self::Suspect(_) | Self::Moved { can_vouch: false, .. })
     }
 }
 
@@ -131,32 +153,67 @@ impl History {
         let is_its = |last: Option<CommitId>| self.is_followed(catalog, last.filter(is_late));
         let follows = |it: &str| is_its(witness(it).last_commit());
         let is_listed = |it: &str| matches!(witness(it), Witness::Listed(_));
-        let is_replaced = |it: &str| match witness(it) {
-            Witness::Suspect(last) | Witness::Stranger(last) => is_its(Some(last)),
-            other => other == Witness::Empty,
-        };
-        let has_left = |it: &str| witness(it) == Witness::Unheard && !self.set.contains(it);
-        let may_have_voted = |it: &str| {
-            witness(it).last_commit().is_none_or(|last| !self.was_forced_after(last.revision))
-        };
+        let is_moved = |it: &str| matches!(witness(it), Witness::Moved { .. });
+        let is_replaced = |it: &str| follows(it) || witness(it) == Witness::Empty;
+        let is_unheard = |it: &str| witness(it) == Witness::Unheard;
+        let has_left = |it: &str| is_unheard(it) && !self.set.contains(it);
+        let held = |it: &str| witness(it).vouched_commit();
         let set = &catalog.set;
-        let has_a_deserter = set.workers().any(|it| is_listed(it) && follows(it));
+        let moved_on = || set.workers().filter(|it| is_moved(it) && follows(it));
+        let has_a_copy_vouched = moved_on().any(|it| held(it).is_some());
+        let have_most_moved_on = origin != Origin::Same
+            && set.is_quorum(follows)
+            && moved_on().next().is_some()
+            && (has_a_copy_vouched || set.workers().all(|it| is_replaced(it) || is_unheard(it)));
+        let has_a_deserter =
+            have_most_moved_on || set.workers().any(|it| is_listed(it) && follows(it));
         let is_of_strangers = !has_a_deserter
             && match self.was_accepted_since(catalog) {
                 true => origin != Origin::Copy || !set.workers().all(is_replaced),
                 false => {
                     self.was_forced_after(catalog.last_revision())
-                        && !set.could_hide_a_commit(|it| is_replaced(it) || has_left(it))
+                        && !set.could_hide_a_commit(is_replaced)
                 }
             };
+        let was_cut_out = |it: &str| held(it).is_some() && !follows(it) && !self.set.contains(it);
+        let may_have_moved = has_a_copy_vouched && set.could_hide_a_commit(|it| !was_cut_out(it));
+        let may_have_left = !self.was_accepted_since(catalog)
+            && set.could_hide_a_commit(|it| is_replaced(it) || has_left(it));
+        let is_tentative =
+            is_of_strangers && origin == Origin::Copy && (may_have_moved || may_have_left);
         let is_unconfirmed = self.was_forced_after(catalog.last_revision())
-            && !self.set.could_hide_a_commit(may_have_voted);
+            && !self.set.could_hide_a_commit(|it| self.may_have_been_forced_on(held(it)));
         Standing {
             has_moved: origin != Origin::Same,
             is_deserted: set.is_quorum(follows) && (has_a_deserter || set.members.is_empty()),
             has_a_deserter,
-            is_upheld: is_of_strangers || is_unconfirmed,
+            is_upheld: is_of_strangers && !is_tentative || is_unconfirmed,
+            is_tentative,
         }
+    }
+
+    /// Judges a catalog that has this history from a [tentative](Standing::is_tentative) recovery.
+    /// `held` gives the commit that each worker can vouch for.
+    pub fn judge_tentative(
+        &self,
+        evidence: &Evidence<'_>,
+        held: impl Fn(&str) -> Option<CommitId>,
+    ) -> Verdict {
+        let may_have_taken_part = |it: &str| self.may_have_been_forced_on(held(it));
+        let was_any_left_out = !evidence.reports.keys().all(|it| may_have_taken_part(it));
+        let may_have_accepted =
+            |it: &str| held(it).is_none_or(|last| !has_leapt(last.revision, self.last_revision()));
+        let may_be_confirmed = self.set.could_hide_a_commit(may_have_taken_part)
+            && self.set.is_quorum(may_have_accepted);
+        match judge(evidence) {
+            _ if !may_be_confirmed => Verdict::Disowned,
+            Verdict::Waiting | Verdict::Unprovable if was_any_left_out => Verdict::Disowned,
+            verdict => verdict,
+        }
+    }
+
+    fn may_have_been_forced_on(&self, held: Option<CommitId>) -> bool {
+        held.is_none_or(|last| !self.was_forced_after(last.revision))
     }
 
     fn last_revision(&self) -> u64 {
@@ -244,6 +301,7 @@ mod tests {
                         is_deserted: it.1,
                         has_a_deserter: it.1,
                         is_upheld: false,
+                        is_tentative: false,
                     },
                 )
             });
@@ -303,6 +361,33 @@ mod tests {
     }
 
     #[test]
+    fn ops40_ops54_disks_that_have_moved_do_not_outweigh_those_that_have_not() {
+        let catalog = history(&[(1, 5, 0)]);
+        let other = history(&[(1, 5, 0), (2, LEAP, 0)]);
+        let [own, last] = [&catalog, &other].map(|it| it.epochs.last_commit().unwrap());
+        let copied_at = |copied_at| {
+            let status = ReplicaStatus { last_commit: Some(last), copied_at, ..Default::default() };
+            Witness::of(&status, true, &catalog)
+        };
+        let (copy, renamed) = (copied_at(5), Moved { last, can_vouch: false });
+        for (origin, witnesses, expected) in [
+            (Origin::Copy, [copy, Listed(own), Listed(own)], false),
+            (Origin::Copy, [renamed, Empty, Unheard], false),
+            (Origin::Standby, [copy, Unheard, Unheard], false),
+            (Origin::Copy, [copy, Unheard, Unheard], true),
+            (Origin::Copy, [Stranger(last), Suspect(last), Unheard], false),
+            (Origin::Same, [copy; 3], false),
+            (Origin::Copy, [copy, Empty, Empty], true),
+            (Origin::Copy, [renamed, Suspect(last), Unheard], true),
+            (Origin::Copy, [copied_at(4), Unheard, Unheard], true),
+        ] {
+            assert_eq!(replaces(&other, &catalog, origin, witnesses), expected, "{witnesses:?}");
+        }
+        let gave_up = history(&[(1, 3, 5), (2, LEAP, 0)]);
+        assert!(replaces(&gave_up, &catalog, Origin::Copy, [renamed; 3]));
+    }
+
+    #[test]
     fn ops41_a_history_that_copies_have_proven_needs_the_replicas_themselves() {
         let catalog = history(&[(1, 5, 0)]);
         let trial = History { forced_at: 7, ..history(&[(1, 5, 0), (2, 9, 0)]) };
@@ -324,6 +409,7 @@ mod tests {
         }
         let moved = on_one_worker("x", trial.clone());
         assert!(!replaces(&moved, &catalog, Origin::Same, [Listed(own); 3]));
+        assert!(!replaces(&moved, &catalog, Origin::Same, [Unheard; 3]));
         assert!(replaces(&moved, &catalog, Origin::Copy, [Unheard; 3]));
         assert_eq!(trial.step_for(&history(&[(1, 3, 0)]), [own, tried].into_iter()), Some(own));
     }

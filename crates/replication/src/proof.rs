@@ -75,6 +75,8 @@ pub enum Verdict {
     Waiting,
     /// Too many disks have been emptied. Only an administrator can say to go on.
     Unprovable,
+    /// It was recovered from what its replicas have since [disowned](crate::History::judge_tentative).
+    Disowned,
 }
 
 impl Report {

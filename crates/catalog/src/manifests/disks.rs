@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pivotwell_protocol::{DiskId, Error, Holder, Identity, Result, SqlState, WriteId, WrittenFile};
+use pivotwell_replication::ReplicaSet;
 
 use super::kept::release;
 use super::{Manifests, REVISION};
@@ -68,6 +69,39 @@ pub(crate) fn note_present(db: &Transaction, disks: &[Arc<Holder>], revision: u6
     .map(drop)
 }
 
+/// A retirement stays with both the disk and the name.
+fn note_holders(db: &Transaction, seen: &[Arc<Holder>], revision: u64) -> Result<()> {
+    let retired = "SELECT DISTINCT name FROM disks WHERE retiring <> 0";
+    let retired = || db.map(retired, &[], |row| row.get::<String>(0)).map(BTreeSet::from_iter);
+    let before = retired()?;
+    db.execute_each(
+        &format!(
+            "{ADD_DISK} ON CONFLICT (id) DO UPDATE
+                     SET name = $2, address = $3, retiring = disks.retiring | excluded.retiring"
+        ),
+        seen.iter().map(|it| values![it.disk.0 as i64, it.name, it.address, revision]),
+    )?;
+    for worker in before.difference(&retired()?) {
+        mark_retiring(db, worker, true, revision)?;
+    }
+    Ok(())
+}
+
+/// A replica's disk keeps its former name for as long as the set has that name, and no commit longer.
+/// A catalog that is recovered to that commit could not find the disk after another renaming.
+pub(crate) fn rename_with_set(
+    db: &Transaction,
+    set: &ReplicaSet,
+    present: &[Arc<Holder>],
+) -> Result<()> {
+    let listed = db.map("SELECT id, name FROM disks", &[], |row| Ok((row.get(0)?, row.get(1)?)))?;
+    let listed = BTreeMap::<i64, String>::from_iter(listed);
+    let renamed = present.iter().filter(|it| {
+        listed.get(&(it.disk.0 as i64)).is_some_and(|name| *name != it.name && !set.contains(name))
+    });
+    note_holders(db, &Vec::from_iter(renamed.cloned()), db.advance(REVISION, 1)?)
+}
+
 fn forget(db: &Transaction, disks: &[DiskId], revision: u64) -> Result<()> {
     db.execute_each(
         "INSERT INTO former_workers SELECT name, $2 FROM disks WHERE id = $1
@@ -110,25 +144,10 @@ impl Manifests {
 }
 
 impl Catalog {
-    /// Records who has these disks now, and forgets the `gone` ones. A retirement stays with both the
-    /// disk and the name.
+    /// Records who has these disks now, and forgets the `gone` ones.
     pub fn note_disks(&self, seen: &[Arc<Holder>], gone: &[DiskId]) -> Result<()> {
         self.revise(|db, revision| {
-            let retired = "SELECT DISTINCT name FROM disks WHERE retiring <> 0";
-            let retired =
-                || db.map(retired, &[], |row| row.get::<String>(0)).map(BTreeSet::from_iter);
-            let before = retired()?;
-            db.execute_each(
-                &format!(
-                    "{ADD_DISK} ON CONFLICT (id) DO UPDATE
-                     SET name = $2, address = $3, retiring = disks.retiring | excluded.retiring"
-                ),
-                seen.iter().map(|it| values![it.disk.0 as i64, it.name, it.address, revision]),
-            )?;
-            for worker in before.difference(&retired()?) {
-                mark_retiring(db, worker, true, revision)?;
-            }
-            forget(db, gone, revision)
+            note_holders(db, seen, revision).and_then(|()| forget(db, gone, revision))
         })
     }
 

@@ -298,6 +298,14 @@ impl Storage {
         Ok(members)
     }
 
+    /// Those that have answered in their workers' present runs, and have not failed since.
+    pub(super) fn heard_disks(&self) -> Vec<Arc<Holder>> {
+        let disk_registry = self.0.disk_registry.borrow();
+        let members = disk_registry.members.values();
+        let heard = members.filter(|it| it.live && it.is_heard() && !it.has_failed());
+        heard.map(|it| it.holder.clone()).collect()
+    }
+
     /// The rows of `system.workers`.
     pub fn workers(&self) -> Vec<WorkerRow> {
         let mut workers = self.look_at_workers();

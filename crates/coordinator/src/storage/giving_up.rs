@@ -3,13 +3,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::TryFutureExt;
 use futures::future::join_all;
 use itertools::Itertools;
 use pivotwell_catalog::{Period, RecordedSet, unproven};
 use pivotwell_protocol::{CommitId, DiskId, Error, FileRequest, Result, SqlState};
-use pivotwell_replication::{History, Replica, ReplicaSet};
+use pivotwell_replication::{History, Replica, ReplicaSet, Verdict};
 
 use super::Storage;
 use super::disk_registry::Member;
@@ -39,7 +40,9 @@ impl Storage {
         Ok(Acceptance(match proving.await {
             Ok(_) => self.absent_replicas().await?,
             Err(error) if error.state == SqlState::NOT_IN_PREREQUISITE_STATE => {
-                Sacrifice::Commits(self.commits_seen_on(&there).await?)
+                let seen = self.commits_seen_on(&there).await?;
+                self.check_refused_recovery().await?;
+                Sacrifice::Commits(seen)
             }
             Err(error) => return Err(error),
         }))
@@ -53,7 +56,12 @@ impl Storage {
         match sacrifice {
             Sacrifice::Nothing => return Ok(true),
             Sacrifice::Replicas(set, forced) => {
-                if !self.blocking(move |it| it.0.catalog.force_replica_set(&set, &forced)).await? {
+                if !self
+                    .blocking(move |it| {
+                        it.0.catalog.force_replica_set(&set, &forced, &it.heard_disks())
+                    })
+                    .await?
+                {
                     return Ok(false);
                 }
             }
@@ -63,6 +71,32 @@ impl Storage {
             }
         }
         self.confirm_acceptance().await.map(|()| true)
+    }
+
+    /// Whoever accepts the catalog after a recovery expects to keep what the live workers have. So this
+    /// fails once if the recovery may have taken a trial's history, or left commits that were confirmed.
+    async fn check_refused_recovery(&self) -> Result<()> {
+        if !self.0.is_recovery_in_doubt.load(Relaxed) {
+            return Ok(());
+        }
+        let finding = self.next_finding().await?;
+        self.0.is_recovery_in_doubt.store(false, Relaxed);
+        if finding.verdict == Verdict::Disowned {
+            return finding.into_result(None);
+        }
+        let may_be_confirmed = finding.verdict == Verdict::Stale && !finding.may_outvote;
+        let Some(worker) = self.worker_ahead().filter(|_| may_be_confirmed) else { return Ok(()) };
+        Err(Error::new(
+            SqlState::NOT_IN_PREREQUISITE_STATE,
+            format!(
+                "{worker} has later commits that were not recovered, and may have been confirmed"
+            ),
+        )
+        .with_detail("Nothing has been given up.")
+        .with_hint(
+            "To keep them, do as the hint of ALTER SYSTEM RECOVER CATALOG says. To give them up, \
+             run this again.",
+        ))
     }
 
     /// Fails if a disk that was not `there` when the statement began has any others. The administrator
@@ -110,9 +144,7 @@ impl Storage {
 
     fn give_up_commits(&self, seen: &[CommitId]) -> Result<()> {
         let catalog = &self.0.catalog;
-        let members = self.0.disk_registry.borrow().members.clone().into_values();
-        let heard = members.filter(|it| it.live && it.is_heard() && !it.has_failed());
-        let (heard, period) = (heard.map(|it| it.holder).collect_vec(), catalog.period());
+        let (heard, period) = (self.heard_disks(), catalog.period());
         catalog.accept_as_latest(self.epoch(), seen, &heard)?;
         heard.iter().for_each(|holder| self.update_member(holder, |it| it.saw_acceptance = true));
         let epochs = self.fresh_epochs()?;
@@ -193,6 +225,8 @@ impl Storage {
             let disk_registry = self.0.disk_registry.borrow();
             !disk_registry.serves_a_quorum(&set) && disk_registry.serves_a_quorum(rest)
         });
-        rest.map_or(Ok(false), |rest| self.0.catalog.force_replica_set(&set, &rest))
+        rest.map_or(Ok(false), |rest| {
+            self.0.catalog.force_replica_set(&set, &rest, &self.heard_disks())
+        })
     }
 }

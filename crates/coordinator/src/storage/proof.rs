@@ -67,6 +67,14 @@ impl Finding {
                          the workers. ALTER SYSTEM ACCEPT CATALOG gives them up.",
                     )
             }
+            Verdict::Disowned => {
+                refusal("the catalog was recovered from a history that may be a backup's trial")
+                    .with_detail("Workers of this cluster have joined that took no part in it.")
+                    .with_hint(
+                        "If it is a trial's, stop its workers, restore the backup again, and run \
+                         ALTER SYSTEM RECOVER CATALOG. If not, run ALTER SYSTEM ACCEPT CATALOG.",
+                    )
+            }
             Verdict::Waiting | Verdict::Unprovable => {
                 refusal("too few workers have joined to show that the catalog is the latest")
                     .with_detail(format!(
@@ -306,7 +314,11 @@ impl Storage {
             origin: catalog.origin()?,
             has_commits: epochs.last_commit().is_some(),
         };
-        let verdict = judge(&evidence);
+        let held = |worker: &str| self.0.disk_registry.borrow().last_commit_of(worker);
+        let verdict = match catalog.is_tentative()? {
+            true => catalog.commit_history()?.judge_tentative(&evidence, held),
+            false => judge(&evidence),
+        };
         if verdict == Verdict::Current && evidence.rests_on_doubtful_disks() {
             catalog.note_doubtful_proof()?;
         } else if verdict == Verdict::Stale {

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -24,13 +25,24 @@ impl DiskRegistry {
         self.disk_of(worker).filter(|it| !it.replica.is_suspect())?.replica.last_commit
     }
 
-    fn witness(&self, worker: &str, known: &Manifests) -> Witness {
+    /// The disk that the catalog lists for the worker, under whatever name, or else the one with its name.
+    fn witness(&self, worker: &str, known: &Manifests, catalog: &History) -> Witness {
         // After a step, a disk is no longer ahead, and has yet to be reconciled.
         let has_spoken = |it: &&Member| it.is_heard() || it.replica.last_commit.is_some();
-        self.disk_of(worker).filter(has_spoken).map_or(Witness::Unheard, |member| {
-            let listed = known.disks.get(&member.holder.disk);
-            Witness::of(&member.replica, listed.is_some_and(|it| it.holder.name == worker))
-        })
+        let listed_as = |it: &Member| known.disks.get(&it.holder.disk).map(|it| &*it.holder.name);
+        let live = self.members.values().filter(|it| it.live).filter(has_spoken);
+        let listed = live.filter(|it| listed_as(it) == Some(worker));
+        let listed = listed.max_by_key(|it| it.holder.name == worker);
+        let Some(member) = listed.or(self.disk_of(worker).filter(has_spoken)) else {
+            return Witness::Unheard;
+        };
+        match listed_as(member) {
+            // It speaks for that other replica, and must not count twice.
+            Some(other) if other != worker && member.live && catalog.set.contains(other) => {
+                Witness::Empty
+            }
+            name => Witness::of(&member.replica, name == Some(worker), catalog),
+        }
     }
 }
 
@@ -50,6 +62,7 @@ impl Storage {
             let may_change = match finding.verdict {
                 Verdict::Current => break,
                 Verdict::Waiting => true,
+                Verdict::Disowned => return finding.into_result(None),
                 Verdict::Stale | Verdict::Unprovable => {
                     let is_any_coming =
                         self.0.disk_registry.borrow().members.values().any(Member::is_coming);
@@ -100,6 +113,10 @@ impl Storage {
             }
         }
         let all = found.iter().map(|it| &it.history).collect_vec();
+        // A recovery that succeeds comes here once more, and finds none.
+        let is_tentative = self.blocking(|it| it.0.catalog.is_tentative()).await?;
+        let is_in_doubt = is_tentative || all.iter().any(|it| it.covers(&own));
+        self.0.is_recovery_in_doubt.store(is_in_doubt, Relaxed);
         let held = |worker: &str| self.0.disk_registry.borrow().last_commit_of(worker);
         let holders = |at: usize| {
             let is_its = |head| all[at].is_followed(&own, Some(head));
@@ -118,7 +135,7 @@ impl Storage {
         };
         let reading = self.blocking(|it| Ok((it.0.catalog.origin()?, it.0.catalog.manifests()?)));
         let (origin, known) = reading.await?;
-        let witness = |worker: &str| self.0.disk_registry.borrow().witness(worker, &known);
+        let witness = |worker: &str| self.0.disk_registry.borrow().witness(worker, &known, &own);
         let mut standing = replica.history.standing_of(&own, origin, witness);
         if let Some(step) = step
             && let Some(there) = replica.history.standing_at(&step.history, &own, origin, witness)

@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use itertools::Itertools;
-use pivotwell_protocol::{CommitId, Result};
+use pivotwell_protocol::{CommitId, FileRequest, Result};
 use pivotwell_replication::{Availability, Candidate, Replica, ReplicaSet};
 
 use super::Storage;
@@ -99,7 +100,10 @@ impl Storage {
                 }
             }
             if let Some(rest) = self.without_removed(&set).filter(|_| may_change) {
-                self.blocking(move |it| it.0.catalog.force_replica_set(&set, &rest)).await?;
+                self.blocking(move |it| {
+                    it.0.catalog.force_replica_set(&set, &rest, &it.heard_disks())
+                })
+                .await?;
                 continue;
             }
             let Some(next) = set.next(&self.candidates(&set, last)).filter(|_| may_change) else {
@@ -111,9 +115,14 @@ impl Storage {
             if !self.rules_out_a_second_primary().await {
                 return Ok(());
             }
+            if last.is_none() {
+                self.mark_first_replicas(&next).await;
+            }
             let workers = next.members.iter().map(|it| &it.worker).join(", ");
             let is_final = next.previous.is_empty();
-            if self.blocking(move |it| it.0.catalog.change_replica_set(&set, &next)).await?
+            if self
+                .blocking(move |it| it.0.catalog.change_replica_set(&set, &next, &it.heard_disks()))
+                .await?
                 && is_final
             {
                 tracing::info!(workers, "the catalog has new replicas");
@@ -121,6 +130,16 @@ impl Storage {
             }
         }
         Ok(())
+    }
+
+    /// Before the first commit there is no record to fill them with. Unless they note that, they would
+    /// look emptied after a restart, and could not prove the catalog.
+    async fn mark_first_replicas(&self, set: &ReplicaSet) {
+        let commit = CommitId { revision: 0, epoch: self.epoch() };
+        let request = FileRequest::Remember { commit, replica_set: Vec::new() };
+        let replicas = self.heard_disks().into_iter().filter(|it| set.contains(&it.name));
+        let telling = replicas.map(async |it| self.0.workers.ask(&it, request.clone()).await);
+        clock::timeout(FOR_A_SLOW_REPLICA, join_all(telling)).await;
     }
 
     /// `pivotwell cluster` may be started with fewer workers than before. That is the administrator's

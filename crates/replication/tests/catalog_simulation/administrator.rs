@@ -26,7 +26,7 @@ impl World {
     pub fn recover(&mut self, at: usize) -> Outcome {
         (0..self.workers.len()).for_each(|worker| self.hear(at, worker));
         while self.refresh(at)
-            && let Some((replica, set)) = self.replica_to_recover_from(at)
+            && let Some((replica, set, is_tentative)) = self.replica_to_recover_from(at)
         {
             let mut taken =
                 self.database.changes.keys().filter(|it| !replica.changes.contains_key(it));
@@ -50,6 +50,7 @@ impl World {
                 (catalog.set, catalog.forced_at) = (set, replica.forced_at);
                 catalog.doubtfully_proven_at = replica.doubtfully_proven_at;
                 catalog.owes_two_replicas = replica.owes_two_replicas;
+                catalog.is_tentative = is_tentative;
                 catalog.recoveries += 1;
             });
             self.coordinators[at].end_period();
@@ -64,7 +65,8 @@ impl World {
         Ok(())
     }
 
-    fn replica_to_recover_from(&self, at: usize) -> Option<(Rc<Catalog>, ReplicaSet)> {
+    /// With the set to record, and whether the recovery is tentative.
+    fn replica_to_recover_from(&self, at: usize) -> Option<(Rc<Catalog>, ReplicaSet, bool)> {
         let (own, replicas) = (self.database.history(), self.replicas_ahead(at));
         let all = Vec::from_iter(replicas.iter().map(|it| it.history()));
         let held = |worker: &str| self.last_commit_of(at, worker);
@@ -73,7 +75,7 @@ impl World {
         let step = all.iter().position(|it| it.epochs.last_commit() == step);
         let witness = |worker: &str| {
             let heard = self.coordinators[at].heard.get(&self.number_of(worker));
-            heard.map_or(Witness::Unheard, |(_, status)| Witness::of(status, true))
+            heard.map_or(Witness::Unheard, |(_, status)| Witness::of(status, true, &own))
         };
         let (only, standing) = step
             .and_then(|it| {
@@ -83,7 +85,13 @@ impl World {
         let may_replace = all[only].may_replace(&own, standing)
             || !self.rules.gives_up_by_id
                 && has_leapt(self.database.revision, replicas[only].revision);
-        may_replace.then(|| (replicas[only].clone(), all[only].set_after_recovery(&own, standing)))
+        may_replace.then(|| {
+            (
+                replicas[only].clone(),
+                all[only].set_after_recovery(&own, standing),
+                standing.is_tentative,
+            )
+        })
     }
 
     /// `ALTER WORKER … RETIRE` of one that is away, whose disk is gone for good.

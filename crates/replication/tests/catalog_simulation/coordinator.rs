@@ -410,7 +410,11 @@ impl World {
             },
             has_commits: catalog.epochs.last_commit().is_some(),
         };
-        let verdict = judge(&evidence);
+        let held = |worker: &str| self.last_commit_of(at, worker);
+        let verdict = match catalog.is_tentative {
+            true => catalog.history().judge_tentative(&evidence, held),
+            false => judge(&evidence),
+        };
         let may_outvote = verdict == Verdict::Stale && evidence.holds_without_those_ahead();
         (verdict, may_outvote, evidence.rests_on_doubtful_disks())
     }
@@ -460,7 +464,8 @@ impl World {
     }
 
     pub fn believe(&mut self, at: usize) {
-        Rc::make_mut(&mut self.database).home = self.identity;
+        let catalog = Rc::make_mut(&mut self.database);
+        (catalog.home, catalog.is_tentative) = (self.identity, false);
         let own = &mut self.coordinators[at];
         (own.is_proven, own.record) = (true, own.record.max(self.database.epochs.last_commit()));
         own.ahead.clear();

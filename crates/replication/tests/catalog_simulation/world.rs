@@ -69,6 +69,7 @@ pub struct Catalog {
     pub home: Identity,
     pub forced_at: u64,
     pub doubtfully_proven_at: u64,
+    pub is_tentative: bool,
     /// The set has had two members, and nobody has been retired or given up since.
     pub owes_two_replicas: bool,
 }
@@ -93,6 +94,7 @@ pub struct Disk {
     pub told: Option<CommitId>,
     pub replica: Option<Rc<Catalog>>,
     pub was_put_back: bool,
+    pub copied_at: u64,
     pub was_renamed: bool,
     pub was_away: bool,
 }
@@ -175,6 +177,7 @@ impl Disk {
         ReplicaStatus {
             last_commit,
             was_put_back,
+            copied_at: self.copied_at,
             was_renamed,
             was_away,
             head,
@@ -184,6 +187,9 @@ impl Disk {
 
     pub fn remember(&mut self, commit: CommitId) {
         if self.told.is_none_or(|own| own.revision <= commit.revision) {
+            if self.was_put_back {
+                self.copied_at = commit.revision;
+            }
             (self.told, self.was_put_back, self.was_renamed) = (Some(commit), false, false);
         }
     }
@@ -348,6 +354,20 @@ impl World {
         Ok(())
     }
 
+    /// Whether a recovery from the revision `restored` has stopped at a part of the history that was
+    /// forced, and forced without the replicas: no quorum of them has a commit of that part.
+    fn may_be_a_trial(&self, history: &Catalog, restored: u64) -> bool {
+        let forced_at = history.history().forced_at;
+        let is_forced = |it: CommitId| history.epochs.have(it) && forced_at <= it.revision;
+        let awaits_the_backups_set =
+            has_leapt(restored, history.revision) && history.set != self.database.set;
+        let was_left = self.database.epochs.last_commit().map_or(0, |it| it.revision) < forced_at
+            && history.epochs.last_commit().is_some_and(is_forced);
+        let took_part =
+            |worker: &str| self.workers[self.number_of(worker)].disk.told.is_some_and(is_forced);
+        (awaits_the_backups_set || was_left) && !self.database.set.is_quorum(took_part)
+    }
+
     /// All nodes come back, with a backup of any age for a catalog.
     fn recover_in_the_end(&mut self) -> Outcome {
         self.network.clear();
@@ -374,13 +394,7 @@ impl World {
         // Only an administrator can choose between two histories, go on without a replica, or tell
         // from a trial a history that was forced without them. In the last two, that must cost no change.
         let is_up = |worker| self.workers[self.number_of(worker)].is_up;
-        let taken = self.database.epochs.last_commit().map_or(0, |it| it.revision);
-        let may_be_a_trial = best.is_some_and(|it| {
-            let forced_at = it.history().forced_at;
-            has_leapt(restored, it.revision) && it.set != self.database.set
-                || taken < forced_at
-                    && it.epochs.last_commit().is_some_and(|it| forced_at <= it.revision)
-        });
+        let may_be_a_trial = best.is_some_and(|it| self.may_be_a_trial(&it, restored));
         let needs_only_a_word = (may_be_a_trial || !self.database.set.workers().all(is_up))
             && self.confirmed.iter().all(|id| self.database.changes.contains_key(id));
         match self.coordinators[0].is_proven {
