@@ -201,3 +201,13 @@ These ran on the quick build, on a busy machine. The runs of real processes had 
 
 The one that fails is ops4's control, which also does at `366277be`. It loses the catalog and one of three workers, and expects `RECOVER` to succeed. Since
 [ops26](bugs/ops26-refused-workers-vouch-for-a-backup.md) that fails with 55000 until `ACCEPT`, since the two that are left cannot know that they were not given up.
+
+### After ops53 to ops58
+
+These ran on the quick build, on a busy machine. The 100 tries of real processes under load were not run again.
+
+| Check | Outcome |
+|---|---|
+| The simulation, with the narrower `may_be_a_trial`, from seed 5,000,000 | **It stops at seed 5,003,060 with an old answer**, after a lost zone and a recovery. That seed fails alike without these fixes. Its cause is not known, and the later seeds have not run. |
+| 40 random histories of renamings, copies, emptied disks and recoveries, before the last change for ops54 | None loses a row, where 9 did. In 6, `RECOVER` and the first `ACCEPT` refuse. |
+| Ten runs of the new tests | Two tests are not steady, and the causes are not known. In 2 runs, the `RECOVER` of `test_ops54_a_disk_speaks_…` waited for a former name. In 3, the scene of `test_ops57_…` waited in vain for the set to follow workers that were renamed at once. |
