@@ -11,4 +11,4 @@ coordinator's wall clock, and the present, by another's.
 
 **Test.** `test_p43_…` in `tests/bugs/test_clocks.py`. Those of g13 still pass.
 
-**Cost.** A query gains up to a round of the roll, 0.2 s, in all. At a coordinator that started later than the query, its time counts from that start.
+**Cost.** A query gains up to a round of the roll, 0.2 s, in all. A coordinator that started later than the query counted from its own start, which was [rec35](rec35-a-rolling-restart-reset-a-time-limit.md).

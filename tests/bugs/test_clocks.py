@@ -5,6 +5,7 @@ import sqlite3
 import time
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 
 from harness import disks, flight
@@ -71,6 +72,27 @@ def test_p43_a_query_is_not_too_old_for_a_coordinator_whose_clock_is_ahead(tmp_p
         cluster.addresses = cluster.coordinators[1].doors
         with flight.bare(cluster) as client:
             assert client.do_get(info.endpoints[0].ticket).read_all().num_rows == 3_000_000
+
+
+def test_rec35_a_coordinator_that_started_later_knows_how_long_a_query_has_run(tmp_path):
+    """The limit is set only after the move, so that the first owner cannot apply it."""
+    with with_clocks(tmp_path, [0, -DAY]) as cluster:
+        first, second = cluster.coordinators
+        wait_until(lambda: len(run(cluster, "SELECT name FROM system.coordinators")) == 2, "both")
+        with flight.bare(cluster) as client:
+            query = flight.query("SELECT * FROM generate_series(1, 3000000)")
+            late, in_time = (client.get_flight_info(query).endpoints[0].ticket for _ in range(2))
+            time.sleep(8)
+            cluster.restart(second)
+            wait_until(lambda: cluster.active_workers(second), "its start")
+            first.kill()
+        cluster.addresses = second.doors
+        run(cluster, "ALTER USER ALL SET statement_timeout = '5s'")
+        with flight.bare(cluster) as client, pytest.raises(pa.ArrowException, match="timeout"):
+            client.do_get(late).read_all()
+        run(cluster, "SET statement_timeout = 0; ALTER USER ALL SET statement_timeout = '1h'")
+        with flight.bare(cluster) as client:
+            assert client.do_get(in_time).read_all().num_rows == 3_000_000
 
 
 def test_p44_no_transaction_is_given_up_for_a_silence_that_only_a_clock_shows(tmp_path):

@@ -11,6 +11,7 @@
 //! A coordinator counts only the silence that it was there to witness. So when the database comes
 //! back, or the machine wakes, nobody is blamed for the time in between.
 
+mod ages;
 mod seats;
 mod silences;
 
@@ -25,6 +26,7 @@ use pivotwell_protocol::{Costs, Error, QueryId, Result, SqlState, Term, Totals};
 use pivotwell_scheduler::Elsewhere;
 use serde::{Deserialize, Serialize};
 
+use self::ages::{Ages, QueryStarts};
 use crate::driver::Owned;
 use crate::session::{Amounts, Engine, SessionRow, Signal, TIME_TO_RETURN, adopt, orphaned};
 
@@ -51,6 +53,8 @@ pub struct News {
     /// What counts against each user's limits.
     held: HashMap<String, Amounts>,
     spool_use: Vec<crate::driver::SpoolUse>,
+    /// Of all unfinished queries, whoever owns them.
+    ages: Ages,
 }
 
 /// The coordinators as of the last round.
@@ -63,8 +67,7 @@ pub struct Peers {
     stopping: AtomicBool,
     /// When each query's client last said that it will come.
     reminders: Mutex<HashMap<QueryId, Instant>>,
-    /// When each unfinished query was first in the roll.
-    first_seen: Mutex<HashMap<QueryId, Instant>>,
+    query_starts: Mutex<QueryStarts>,
 }
 
 #[derive(Default)]
@@ -172,16 +175,16 @@ impl Peers {
         TIME_TO_RETURN.checked_sub(self.reminders.lock().get(&query)?.elapsed())
     }
 
-    /// For how long this coordinator has known of the query. The time in its row is by another's
+    /// For how long the coordinators have known of the query. The time in its row is by another's
     /// clock, which may be wrong or have been set since.
     pub fn age_of(&self, query: QueryId) -> Duration {
-        self.first_seen.lock().get(&query).map_or(Duration::ZERO, Instant::elapsed)
+        self.query_starts.lock().ages(Instant::now()).remove(&query).unwrap_or_default()
     }
 
     fn note_queries(&self, roll: &Roll, at: Instant) {
-        let mut first_seen = self.first_seen.lock();
-        let queries = roll.queries.iter().map(|it| it.term.query);
-        *first_seen = queries.map(|it| (it, first_seen.get(&it).copied().unwrap_or(at))).collect();
+        let view = self.view.read();
+        let told: Vec<_> = view.coordinators.iter().map(|(_, news)| &news.ages).collect();
+        self.query_starts.lock().note(roll.queries.iter().map(|it| it.term.query), &told, at);
     }
 
     /// Sends a client that can move to a coordinator that can serve it better.
@@ -274,8 +277,8 @@ impl Rounds {
             self.witness_since = Instant::now();
             self.strays.clear();
         }
-        self.engine.peers.note_queries(&roll, Instant::now());
         self.look_at(&roll);
+        self.engine.peers.note_queries(&roll, Instant::now());
         self.obey(&roll, &owned);
         if !self.engine.peers.stopping.load(Relaxed) {
             let foreign = roll.queries.iter().filter(|it| it.owner != self.id);
@@ -318,9 +321,11 @@ impl Rounds {
         let (at, seats, told) = &self.renewed;
         if at.elapsed() > RENEWAL || *seats != self.seats || *told != news {
             let now = Instant::now();
+            // Ages always differ from the last ones, so they are left out of the comparison.
+            news.ages = self.engine.peers.query_starts.lock().ages(now);
             self.catalog
                 .renew(self.seats, &postcard::to_stdvec(&news).map_err(Error::internal)?)?;
-            self.renewed = (now, self.seats, news);
+            self.renewed = (now, self.seats, News { ages: Ages::new(), ..news });
         }
         Ok(())
     }
