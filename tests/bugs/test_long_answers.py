@@ -117,3 +117,34 @@ def stream_beyond_the_disk(tmp_path, sql: str) -> int:
 def test_run3_a_join_that_keeps_its_small_side_streams(tmp_path, kind):
     sql = f"SELECT s.id, d.note FROM depots d {kind} JOIN scans s ON s.depot = d.id"
     assert stream_beyond_the_disk(tmp_path, sql) == 3_000_100
+
+
+def test_run19_a_limit_by_a_key_that_a_transaction_sees_twice_is_one_choice(tmp_path):
+    """Whatever the limits choose, each number below `rows` comes once."""
+    rows = 500_000
+    shift = " + ".join(
+        f"(SELECT sum(v)::bigint FROM (SELECT * FROM k ORDER BY id LIMIT {count}) x)"
+        for count in (1, 301, 777, 2001, 30001)
+    )
+    sql = f"SELECT (i + {shift}) % {rows}, repeat(s, 16) FROM t"
+    with Cluster(tmp_path, [], 3, 1, "256MiB") as cluster, cluster.connect() as other:
+        other.execute(f"""CREATE TABLE t WITH (copies = 3) AS
+            SELECT i, md5(i::text) s FROM generate_series(1, {rows}) i""")
+        for _ in range(4):
+            other.execute("CREATE OR REPLACE TABLE k (id int PRIMARY KEY, v int) WITH (copies = 3)")
+            with cluster.connect() as own:
+                own.execute("BEGIN; INSERT INTO k SELECT i, 0 FROM generate_series(1, 50000) i")
+                other.execute("INSERT INTO k SELECT i, i FROM generate_series(1, 50000) i")
+                twice = own.execute("SELECT v FROM k WHERE id = 7 GROUP BY id ORDER BY v")
+                assert twice.fetchall() == [(0,), (7,)]
+                own.execute(f"DECLARE c CURSOR FOR {sql}")
+                seen = [row[0] for row in own.execute("FETCH 1000 FROM c")]
+                for worker in cluster.workers:
+                    cluster.restart(worker)
+                try:
+                    while page := own.execute("FETCH 50000 FROM c").fetchall():
+                        seen += [row[0] for row in page]
+                except psycopg.errors.SerializationFailure:
+                    assert len(set(seen)) == len(seen)
+                else:
+                    assert (len(set(seen)), len(seen)) == (rows, rows)

@@ -4,7 +4,7 @@
 //! carry them through nodes that do not keep them.
 
 use std::any::Any;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use datafusion::common::config::{ConfigEntry, ConfigExtension, ConfigOptions, ExtensionOptions};
 use datafusion::common::{Column, DFSchema, Result, not_impl_err};
@@ -13,9 +13,14 @@ use datafusion::sql::sqlparser::ast::ObjectName;
 
 use crate::{SCHEMA, table_name};
 
-/// For a table's name, the names of the columns of each of its keys. None of those can be NULL.
 #[derive(Clone, Debug, Default)]
-pub struct TableKeys(pub HashMap<String, Vec<Vec<String>>>);
+pub struct TableKeys {
+    /// For a table's name, the names of the columns of each of its keys. None of those can be NULL.
+    pub declared: HashMap<String, Vec<Vec<String>>>,
+    /// The tables to which others have added rows since this transaction checked the keys of its own.
+    /// It may see a key twice there.
+    pub in_doubt: HashSet<String>,
+}
 
 /// The rows of a table that agree in the `key` are one row, and so agree in all of its `columns`.
 #[derive(Clone)]
@@ -27,9 +32,15 @@ pub struct Dependency {
 impl TableKeys {
     /// For statements that are planned with this state.
     pub fn make_known(self, state: &mut SessionState) {
-        if !self.0.is_empty() {
+        if !self.declared.is_empty() {
             state.config_mut().options_mut().extensions.insert(self);
         }
+    }
+
+    /// The keys in which no two rows agree, of all that a query sees of `table`.
+    pub fn unique_in(&self, table: &str) -> &[Vec<String>] {
+        let keys = self.declared.get(table).filter(|_| !self.in_doubt.contains(table));
+        keys.map_or(&[], Vec::as_slice)
     }
 
     /// The positions of each key of `table`, among the `columns` that a query sees of it.
@@ -40,7 +51,7 @@ impl TableKeys {
     ) -> Vec<Vec<usize>> {
         let keys = options.extensions.get::<Self>().and_then(|known| {
             let (schema, name) = table_name(table)?;
-            known.0.get(&name).filter(|_| schema.is_none_or(|it| it == SCHEMA))
+            known.declared.get(&name).filter(|_| schema.is_none_or(|it| it == SCHEMA))
         });
         let positions = |key: &Vec<String>| {
             key.iter().map(|name| columns.index_of_column_by_name(None, name)).collect()

@@ -95,7 +95,7 @@ impl Lowering {
             fields.push((position, self.definitions.column(&name, field.data_type(), profile)?));
         }
         let ids: HashMap<_, _> = fields.iter().copied().collect();
-        for key in self.table_keys.0.get(&pinned.table().definition.name).into_iter().flatten() {
+        for key in self.table_keys.unique_in(&pinned.table().definition.name) {
             let columns = key.iter().map(|name| ids.get(&schema.index_of(name).ok()?).copied());
             self.scanned_keys.extend(columns.collect::<Option<Vec<_>>>());
         }

@@ -137,6 +137,8 @@ struct Pin {
     binds_by_name: bool,
     /// The columns of each key that is enforced and has no NULL.
     keys: Vec<Vec<String>>,
+    /// See [`TableKeys::in_doubt`].
+    are_keys_in_doubt: bool,
     for_program: Result<program::SentTable>,
     /// Set if its files do not depend on the filters.
     files: Option<Selection>,
@@ -295,7 +297,11 @@ impl RemoteTables {
         let pins: Vec<Pin> =
             if names.is_empty() { vec![] } else { self.ask(Question::Pin(names))? };
         let keyed = pins.iter().filter(|pin| !pin.keys.is_empty());
-        let keys = TableKeys(keyed.map(|pin| (pin.name.clone(), pin.keys.clone())).collect());
+        let doubted = pins.iter().filter(|pin| pin.are_keys_in_doubt);
+        let keys = TableKeys {
+            declared: keyed.map(|pin| (pin.name.clone(), pin.keys.clone())).collect(),
+            in_doubt: doubted.map(|pin| pin.name.clone()).collect(),
+        };
         let wanted = Wanted::by(statements);
         for pin in pins {
             public

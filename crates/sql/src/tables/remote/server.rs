@@ -175,9 +175,20 @@ impl TableServer {
         let ids: HashMap<_, _> = pinned.iter().map(|it| (it.name(), it.table().id)).collect();
         self.pinned_last = names.iter().map(|it| (it.clone(), ids.get(&**it).copied())).collect();
         let pins = pinned.into_iter().map(|pinned| {
-            Ok(Pin { keys: self.keys_of(pinned.table())?, ..self.hold(pinned, sent) })
+            Ok(Pin {
+                keys: self.keys_of(pinned.table())?,
+                are_keys_in_doubt: self.are_keys_in_doubt(pinned.table())?,
+                ..self.hold(pinned, sent)
+            })
         });
         pins.collect()
+    }
+
+    /// `table` must be pinned already, so that the catalog knows of all rows that the query will read.
+    fn are_keys_in_doubt(&self, table: &Table) -> Result<bool> {
+        let catalog = self.tables.catalog();
+        Ok(catalog.has_changes()
+            && catalog.keys_in_doubt()?.iter().any(|it| it.table.id == table.id))
     }
 
     fn keys_of(&self, table: &Table) -> Result<Vec<Vec<String>>> {
@@ -198,6 +209,7 @@ impl TableServer {
             name,
             number: self.pinned.len(),
             keys: vec![],
+            are_keys_in_doubt: false,
             binds_by_name: pinned.binds_by_name(),
             for_program: pinned.for_program().and_then(|it| SentTable::of(&it).map_err(to_error)),
             files: pinned.known_files().map(|files| self.stand_in(files.clone())),
