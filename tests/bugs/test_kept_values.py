@@ -7,6 +7,7 @@ import pytest
 
 from harness import flight, paths
 from harness.cluster import Cluster
+from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, ours, referee, servers
 from tests.test_postgres import Wire
 
@@ -47,6 +48,12 @@ def test_cli7_a_bound_text_with_a_nul_is_refused(cluster, value):
         pytest.raises(connection.Error, match="invalid byte sequence"),
     ):
         cursor.execute("SELECT ?", [value])
+
+
+@known_issue("cli37: a text with a NUL reaches a client that cuts it", fails_with="DID NOT RAISE")
+def test_cli37_no_text_with_a_nul_reaches_a_postgresql_client(ours):
+    with pytest.raises(psycopg.Error):
+        ours.execute(r"SELECT U&'LHR\0000lost'")
 
 
 def test_gap5_postgresql_loads_all_of_the_shells_csv(cluster, referee):

@@ -239,6 +239,15 @@ fn goes_on_after_brackets(key: &[TokenWithSpan]) -> bool {
     (2..key.len()).contains(&(inside.count() + 1))
 }
 
+/// Where the bracket opens that the last of `tokens` closes.
+fn opening_bracket(tokens: &[TokenWithSpan]) -> Option<usize> {
+    let mut depth = 0;
+    tokens.iter().rposition(|it| {
+        depth += i32::from(it.token == Token::RParen) - i32::from(it.token == Token::LParen);
+        depth == 0
+    })
+}
+
 /// Within a query, the words that only other systems reserve are names.
 fn is_foreign(keyword: Keyword) -> bool {
     use Keyword::*;
@@ -318,6 +327,31 @@ fn respell_end(tokens: &mut Vec<TokenWithSpan>, in_query: bool) -> Result<()> {
                     )) =>
         {
             tokens[count - 3].token = Token::CustomBinaryOperator(ESCAPE.into());
+        }
+        // The parser takes only a constant for the count of `FETCH FIRST`, and anything for a `LIMIT`.
+        [_, Token::RParen, rows, only]
+            if matches!(keyword_of(rows), Keyword::ROW | Keyword::ROWS)
+                && keyword_of(only) == Keyword::ONLY
+                && let Some(open) = opening_bracket(&tokens[..count - 2])
+                && let [.., fetch, first] = &tokens[..open]
+                && keyword_of(&fetch.token) == Keyword::FETCH
+                && matches!(keyword_of(&first.token), Keyword::FIRST | Keyword::NEXT) =>
+        {
+            tokens.truncate(count - 2);
+            tokens[open - 2].token = Token::make_keyword("LIMIT");
+            tokens.remove(open - 1);
+        }
+        // The parser needs the characters to trim before a `FROM`.
+        [trim, Token::LParen, side, from]
+            if keyword_of(trim) == Keyword::TRIM
+                && matches!(
+                    keyword_of(side),
+                    Keyword::BOTH | Keyword::LEADING | Keyword::TRAILING
+                )
+                && keyword_of(from) == Keyword::FROM =>
+        {
+            let space = Token::SingleQuotedString(" ".into());
+            tokens.insert(count - 1, TokenWithSpan::new(space, tokens[count - 1].span));
         }
         [_, test, Token::LParen, Token::RParen] if is(test, "in") => {
             let span = tokens[count - 1].span;

@@ -1,0 +1,73 @@
+"""Statements that PostgreSQL answers are answered here too."""
+
+import pytest
+
+from tests.bugs import known_issue
+from tests.bugs.test_sql import agree, ours, referee, servers
+
+__all__ = ["agree", "ours", "referee", "servers"]
+
+NOTES = "(VALUES (1, '1', 2), (2, '2', 1), (3, 'n/a', 0)) notes (note, ref, qty)"
+PLANS = """(SELECT id, id::text AS name, id * 1.25 AS price, id * interval '1 day' AS step,
+    timestamp '2024-01-01' + id * interval '1 hour' AS began FROM t WHERE id = 1) plans"""
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "FETCH FIRST (2) ROWS ONLY",
+        "OFFSET (1) ROWS FETCH NEXT ((1 + 1) * 1) ROW ONLY",
+        "FETCH FIRST (2) ROWS ONLY OFFSET 1",
+        "FETCH FIRST (NULL) ROWS ONLY",
+    ],
+)
+def test_gap10_fetch_first_takes_a_count_in_brackets(agree, rest):
+    agree(f"SELECT id FROM t ORDER BY id {rest}")
+    agree(f"SELECT sum(id) FROM (SELECT id FROM t ORDER BY id {rest}) first_rows")
+
+
+def test_gap10_fetch_first_takes_a_parameter_as_sqlalchemy_writes_it(ours, referee):
+    sql = "SELECT id FROM t ORDER BY id OFFSET (%s::INTEGER) ROWS"
+    sql += " FETCH FIRST (%s::INTEGER) ROWS ONLY"
+    assert ours.execute(sql, [1, 2]).fetchall() == referee.execute(sql, [1, 2]).fetchall()
+
+
+def test_gap10_trim_takes_a_side_without_characters(agree):
+    agree("SELECT trim(BOTH FROM ' a '), trim(LEADING FROM ' a '), trim(TRAILING FROM E' a\\t ')")
+
+
+@known_issue("gap10: a column called interval must be quoted", fails_with="42601")
+def test_gap10_a_column_can_be_called_interval(agree):
+    agree('SELECT interval, 2 FROM (SELECT 1 AS "interval") s')
+
+
+@known_issue("sql28: a subquery meets rows that a sorted limit drops", fails_with="22P02")
+def test_sql28_a_subquery_meets_only_the_rows_of_a_sorted_limit(agree):
+    agree(f"SELECT (SELECT max(a) FROM t WHERE id = ref::int) FROM {NOTES} ORDER BY note LIMIT 2")
+
+
+@known_issue("sql29: a nested subquery meets rows that the outer WHERE drops", fails_with="22P02")
+def test_sql29_an_item_with_a_nested_subquery_raises_nothing_for_a_dropped_row(agree):
+    item = "SELECT count(*) FROM t WHERE a IN (SELECT a FROM t WHERE id = ref::int)"
+    agree(f"SELECT * FROM (SELECT ref, ({item}) x FROM {NOTES}) q WHERE ref <> 'n/a' ORDER BY ref")
+
+
+@known_issue("sql30: nothing guards an uncorrelated subquery", fails_with="22012")
+def test_sql30_a_fallback_that_no_row_needs_raises_nothing(agree):
+    fallback = f"(SELECT max(10 / qty) FROM {NOTES})"
+    agree(f"SELECT coalesce(a, {fallback}) FROM t WHERE a > 0 ORDER BY 1")
+
+
+@known_issue("sql31: some arguments are not brought to their function's types", fails_with="42883")
+@pytest.mark.parametrize(
+    "item",
+    [
+        "generate_series(began, '2024-01-03', step)",
+        "generate_series(began::date, began, step)",
+        "generate_series(id, '3')",
+        "left(name, '2')",
+        "round(price, '1')",
+    ],
+)
+def test_sql31_arguments_take_their_functions_types(agree, item):
+    agree(f"SELECT {item} FROM {PLANS} ORDER BY 1")
