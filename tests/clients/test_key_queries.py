@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, cases, ours, referee, servers
 from tests.clients.test_keys import urls
 
@@ -11,6 +10,7 @@ __all__ = ["agree", "ours", "referee", "servers", "urls"]
 pytestmark = pytest.mark.usefixtures("urls")
 
 PRIMARY = "pg_index i WHERE indrelid = 'keyed'::regclass AND indisprimary"
+RENAMED = f"(SELECT indkey FROM {PRIMARY}) s (k)"
 
 
 @cases(
@@ -52,8 +52,33 @@ def test_an_index_is_read_as_in_postgresql(agree, sql):
     united=f"SELECT indkey FROM {PRIMARY} UNION ALL SELECT indkey FROM {PRIMARY}",
     array=f"SELECT * FROM (SELECT indkey, conkey FROM pg_constraint, {PRIMARY} "
     "AND conindid = indexrelid) s",
+    scalar=f"SELECT (SELECT indkey FROM {PRIMARY}), (SELECT indkey FROM {PRIMARY})::text",
+    cast=f"SELECT k::text, k::varchar(2), concat(k, '!'), format('%s', k) FROM {RENAMED}",
+    compared=f"SELECT k = '3 2', '3' <> k, k IN ('1', '3 2') FROM {RENAMED}",
+    chosen=f"SELECT coalesce(k, k), CASE WHEN true THEN k END, lag(k, 0) OVER () FROM {RENAMED}",
+    inside=f"SELECT ROW(k, 1)::text FROM {RENAMED}",
+    outer=f"SELECT (SELECT k::text), l.* FROM {RENAMED}, LATERAL (SELECT k AS own) l",
+    as_array=f"SELECT k::int2[], k::int2[]::text, k[0:1]::text FROM {RENAMED}",
+    beside_a_table=f"SELECT k, k::text FROM {RENAMED}, t WHERE id = 1",
+    namesake=f"SELECT indkey, indkey[1] FROM (SELECT ARRAY[7, 8] AS indkey FROM {PRIMARY}) s",
+    view=f"CREATE VIEW q141 AS SELECT * FROM {RENAMED}; SELECT k, k::text FROM q141",
 )
 def test_q141_a_vector_is_printed_with_spaces(agree, sql):
+    agree(sql)
+
+
+@cases(
+    items=f"SELECT k[0], k[1], k[2], k[:0], k[1:], k[:], (k[0:1])[1] FROM {RENAMED}",
+    scalar=f"SELECT (SELECT indkey FROM {PRIMARY})[0]",
+    bounds=f"SELECT array_lower(k, 1), array_upper(k, 1), array_dims(k) FROM {RENAMED}",
+    positions=f"""SELECT array_position(k, 3::int2), array_position(k, 3::int2, 1),
+        array_positions(k, 2::int2) FROM {RENAMED}""",
+    listed=f"SELECT n, k[n] FROM {RENAMED}, generate_subscripts(k, 1) n ORDER BY 1",
+    numbered=f"SELECT u.* FROM {RENAMED}, unnest(k) WITH ORDINALITY u ORDER BY 2",
+    appended=f"SELECT (k::int2[] || 9::int2)[0], (array_remove(k::int2[], 3::int2))[0] FROM {RENAMED}",
+    nested=f"SELECT array_upper(ARRAY[array_upper(k, 1)], 1) FROM {RENAMED}",
+)
+def test_q141_a_vector_counts_from_zero_under_any_name(agree, sql):
     agree(sql)
 
 
@@ -63,16 +88,20 @@ def test_q141_a_key_has_the_name_that_it_was_given(agree):
         WHERE table_name = 'named' AND constraint_type <> 'CHECK' ORDER BY 1""")
 
 
-@known_issue(
-    "some queries about keys use what the catalog lacks",
-    fails_with="AssertionError.*(0A000|42883|42P01|42703)",
-)
 @cases(
     each_column=f"""SELECT ARRAY(SELECT pg_get_indexdef(indexrelid, k + 1, true)
         FROM generate_subscripts(indkey, 1) k ORDER BY k) FROM {PRIMARY}""",
     property=f"SELECT pg_index_column_has_property(indexrelid, 1, 'asc') FROM {PRIMARY}",
     statistics="SELECT count(*) > 0 FROM pg_stat_user_indexes JOIN pg_index USING (indexrelid)",
     system_column="SELECT tableoid FROM pg_constraint WHERE contype = 'f'",
+    table_oid="""SELECT tableoid::regclass::text, c.tableoid = 'pg_class'::regclass
+        FROM pg_class c WHERE relname = 'keyed'""",
+    padded_oid="SELECT a.tableoid, b.tableoid IS NULL FROM pg_am a RIGHT JOIN pg_am b ON false LIMIT 1",
+    starred="SELECT count(*) FROM (SELECT a.*, a.tableoid FROM pg_am a) s WHERE tableoid = 0",
+    properties=f"""SELECT n, p, pg_index_column_has_property(indexrelid, n, p)
+        FROM generate_series(0, 3) n, unnest(ARRAY['desc', 'nulls_first', 'nulls_last', 'orderable',
+            'distance_orderable', 'returnable', 'search_array', 'search_nulls', 'x']) p, {PRIMARY}
+        ORDER BY 1, 2""",
 )
 def test_q141_rarer_queries_about_keys_are_answered(agree, sql):
     agree(sql)

@@ -10,6 +10,7 @@
 //! - No table between an outer reference and its own has a column of the same qualified name, so later
 //!   passes can find its column by that name.
 
+mod catalog;
 mod draws;
 mod expr;
 mod from;
@@ -19,6 +20,7 @@ mod output;
 mod pipe;
 mod scope;
 mod select;
+mod vectors;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -33,11 +35,13 @@ use datafusion::sql::sqlparser::ast::{
 };
 use pivotwell_protocol::SqlState;
 
+pub use self::catalog::{TABLE_OID, VECTORS};
 use self::from::{Relation, renamed};
 pub use self::keys::TableKeys;
 pub use self::kinds::printed;
 use self::scope::Scope;
 use self::select::Clauses;
+pub use self::vectors::print_vectors;
 use crate::algebra::{any_node, values};
 use crate::functions::failure;
 use crate::names::{folded, numbered};

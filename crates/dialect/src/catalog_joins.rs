@@ -49,7 +49,7 @@ fn factors(plan: &LogicalPlan) -> Vec<&LogicalPlan> {
     }
 }
 
-fn is_catalog_table(node: &LogicalPlan) -> bool {
+pub fn is_catalog_table(node: &LogicalPlan) -> bool {
     matches!(node, LogicalPlan::TableScan(scan) if scan.table_name.schema() == Some("pg_catalog"))
 }
 

@@ -28,6 +28,7 @@ mod stock;
 mod strings;
 mod text;
 pub mod time;
+mod vectors;
 
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -90,6 +91,7 @@ pub use self::sorting::{
 pub use self::stock::{stock_roles, with_all_types};
 pub use self::strings::OVERLAY;
 pub use self::text::{AT_LEAST_ZERO, quote_name};
+pub use self::vectors::{EACH_MINUS_ONE, FROM_ZERO, FromZero, SUBSCRIPTS};
 use crate::error::raise;
 use crate::sql_type::{BaseType, SqlType};
 
@@ -108,6 +110,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         .chain(kinds::ALL)
         .chain(regex::ALL)
         .chain(strings::ALL)
+        .chain(vectors::ALL)
         .chain([&COALESCE, &UNTYPED, &OF_ARRAY, &TO_CHARACTER]);
     let all = all.chain([&PROVISIONAL, &LISTS, &WITH_SPACES, &TRIM_ITEMS, &TO_VARYING]);
     let all = all.chain([&RANGE_KEY, &NUMERIC_SERIES, &ROW_ID]);
@@ -402,6 +405,12 @@ impl ScalarUDFImpl for Definition {
         let field = Field::new(self.name, self.return_type(&types)?, true);
         let declared = match call.scalar_arguments {
             _ if self.name == DIMENSIONS.name() => return Ok(Arc::new(with_dimensions(field))),
+            [_, Some(name)]
+                if self.name == FROM_ZERO.name()
+                    && let Some(mark) = FromZero::called(&name.to_string()) =>
+            {
+                return Ok(Arc::new(mark.mark_field(field)));
+            }
             [_, Some(name)] if self.name == TYPED.name() => SqlType::parse(&name.to_string()),
             [_, Some(_)] if self.name == TO_VARYING.name() => Some(BaseType::Varchar.into()),
             [_, Some(width)] if self.name == TO_CHARACTER.name() => {

@@ -49,7 +49,7 @@ mod with;
 
 pub use aggregates::{Collector, Fold, is_exact_aggregate};
 pub use algebra::values;
-pub use bind::{TableKeys, printed};
+pub use bind::{TABLE_OID, TableKeys, VECTORS, print_vectors, printed};
 pub use deferral::defer_errors;
 pub use empty::assume_empty;
 pub use error::{raise, to_error};
@@ -73,8 +73,8 @@ pub use sampling::split_sample;
 pub use session::{CATALOG, SCHEMA, is_scalar, rounded_time, session_state};
 pub use sql_type::{BaseType, Modifier, SqlType};
 pub use syntax::{
-    MOST_DIMENSIONS, beyond_decimals, call, inner_arrays, macro_names, name_with_queries_in,
-    typed_as, without_dimensions, yields_rows,
+    MOST_DIMENSIONS, beyond_decimals, call, inner_arrays, is_row_function, macro_names,
+    name_with_queries_in, typed_as, without_dimensions, yields_rows,
 };
 pub use typing::{
     ParameterTypes, declared_types, field_has_spellings, have_modifiers, input_schema, rows_ahead,

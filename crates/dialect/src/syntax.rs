@@ -26,7 +26,9 @@ pub use self::arrays::without_dimensions;
 pub use self::exprs::{beyond_decimals, call, typed_as};
 pub use self::hooks::Hooks;
 pub use self::hooks::precision_and_scale;
-pub use self::macros::{MOST_DIMENSIONS, inner_arrays, macro_names};
+pub use self::macros::{
+    MOST_DIMENSIONS, inner_arrays, macro_names, yields_rows as is_row_function,
+};
 pub use self::select_list::yields_rows;
 pub use self::tables::{SeriesColumn, all_of, list_name, typed_series};
 pub use self::with_names::{

@@ -60,8 +60,8 @@ use crate::algebra::{
     any_node, columns, contains, map_exprs, map_inputs, named, project, refresh, take,
 };
 use crate::functions::{
-    DIMENSIONS, NAMED_CAST, Number, OF_ARRAY, PROVISIONAL, ROW, TEXT, TO_NUMERIC, TYPED, UNTYPED,
-    failure,
+    DIMENSIONS, FROM_ZERO, NAMED_CAST, Number, OF_ARRAY, PROVISIONAL, ROW, TEXT, TO_NUMERIC, TYPED,
+    UNTYPED, failure,
 };
 use crate::local_time::{is_instant, read_instants};
 use crate::simplify::Simplifier;
@@ -473,7 +473,8 @@ impl<'a> Typing<'a> {
                 Expr::SetComparison(test)
             }
             Expr::ScalarFunction(mut call)
-                if [&*NAMED_CAST, &UNTYPED, &DIMENSIONS, &PROVISIONAL].contains(&&call.func) =>
+                if [&*NAMED_CAST, &UNTYPED, &DIMENSIONS, &FROM_ZERO, &PROVISIONAL]
+                    .contains(&&call.func) =>
             {
                 call.args.swap_remove(0)
             }

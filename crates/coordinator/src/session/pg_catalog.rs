@@ -28,14 +28,13 @@ use datafusion::catalog::{
 };
 use datafusion::common::TableReference;
 use datafusion::execution::{FunctionRegistry, SessionState};
-use pivotwell_dialect::{CATALOG, to_error};
+use pivotwell_dialect::{CATALOG, TABLE_OID, to_error};
 use pivotwell_protocol::{Error, Result};
 
 pub use self::functions::{SET_CONFIG, acts};
 pub use self::rewrite::{Named, fold_settings, rewrite};
 use self::snapshot::Snapshot;
 pub use self::snapshot::{Assignment, Viewer};
-pub use self::vectors::print_vectors;
 use super::host::Host;
 
 const PG_CATALOG: &str = "pg_catalog";
@@ -80,7 +79,9 @@ pub async fn provide(
     }
     let schema = MemorySchemaProvider::new();
     for name in named.tables {
-        let rows = tables::read(&name, &snapshot)?;
+        let mut rows = tables::read(&name, &snapshot)?;
+        let oid = snapshot.relation(&format!("{PG_CATALOG}.{name}"));
+        rows.schema_metadata_mut().extend(oid.map(|it| (TABLE_OID.into(), it.to_string())));
         let table = MemTable::try_new(rows.schema(), vec![vec![rows]]).map_err(to_error)?;
         schema.register_table(name, Arc::new(table)).map_err(to_error)?;
     }

@@ -307,7 +307,8 @@ impl Request {
     async fn plan(&self, pinned: Pinned) -> Result<Planned> {
         let (state, plan) = self.bind(pinned).await?;
         let written = (!self.parameters.is_empty()).then(|| plan.clone());
-        let mut planned = self.optimize(state, pg_catalog::print_vectors(plan)?)?;
+        let plan = dialect::print_vectors(plan, |_| true).map_err(to_error)?;
+        let mut planned = self.optimize(state, plan)?;
         if let Some(written) = written {
             planned.schema = parameters::mark_open_modifiers(&written, &planned.schema);
         }

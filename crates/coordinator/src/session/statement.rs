@@ -296,7 +296,9 @@ fn place(parsed: Parsed) -> Result<Option<Place>> {
     let _ = dialect::name_with_queries_in(&mut query);
     let (tables, _) = resolve_table_references(&as_statement(query), true).map_err(to_error)?;
     let browses = tables.iter().any(pg_catalog::has);
-    let is_series = |it: &TableReference| matches!(it.table(), "generate_series" | "unnest");
+    let is_series = |it: &TableReference| {
+        it.table() == "generate_series" || dialect::is_row_function(it.table())
+    };
     let local = tables.iter().all(|table| is_system_table(table) || (browses && is_series(table)));
     Ok(Some(if local { Place::Coordinator } else { Place::Cluster }))
 }

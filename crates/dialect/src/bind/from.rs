@@ -12,6 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use pivotwell_protocol::{Error, SqlState};
 
+use super::catalog::{with_table_oid, with_vectors_marked};
 use super::keys::{Dependency, TableKeys};
 use super::scope::{Entry, Scope};
 use super::select::Clauses;
@@ -205,7 +206,14 @@ impl Binder<'_> {
             let key = key.into_iter().map(|at| columns[at].clone()).collect();
             relation.scope.dependencies.push(Dependency { key, columns: columns.clone() });
         }
-        Ok(relation)
+        match source {
+            // A `WITH` query has no schema in its name.
+            LogicalPlan::TableScan(scan) if name.0.len() > 1 => {
+                let scan = scan.clone();
+                with_table_oid(relation, &scan)
+            }
+            _ => Ok(relation),
+        }
     }
 
     fn item(&mut self, mut table: TableFactor, before: &[&Scope]) -> Result<Relation> {
@@ -239,7 +247,7 @@ impl Binder<'_> {
             TableFactor::Table { ref mut alias, with_ordinality: false, .. }
             | TableFactor::Function { ref mut alias, with_ordinality: false, .. } => {
                 let alias = alias.take();
-                let plan = with_provisional_types(self.named_table(table)?)?;
+                let plan = with_provisional_types(with_vectors_marked(self.named_table(table)?)?)?;
                 let own = plan.schema().iter().find_map(|(name, _)| name.cloned());
                 match (alias, own) {
                     (None, Some(name)) if self.numbers_tables => return self.called(name, plan),

@@ -11,6 +11,7 @@ use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator, binary_expr,
 use pivotwell_protocol::Error;
 use pivotwell_visit::TreeNode;
 
+use super::vectors;
 use crate::error::raise;
 use crate::functions::{
     ANY_ITEM, ARRAY_ORDER, BITS_NUMBER, BITS_TEXT, DIMENSIONS, ITEM, ITEMS, LISTS, NAMED_CAST,
@@ -60,7 +61,9 @@ impl Special {
 /// `expr` reads only columns of `row`.
 pub fn apply(expr: Expr, row: &DFSchema) -> Result<Expr> {
     let kinds = Kinds { row };
-    let applied = expr.transform_up(|part| kinds.part(part).map(Transformed::yes))?.data;
+    let applied = expr
+        .transform_up(|part| kinds.part(vectors::apply(part, row)?).map(Transformed::yes))?
+        .data;
     let nothing = |part: &Expr| ITEM.call(vec![ITEMS.call(vec![part.clone()]), lit(0_i64)]);
     let closed =
         applied.transform_up(|it| Ok(Transformed::yes(as_part(&it).map(nothing).unwrap_or(it))));
@@ -105,7 +108,7 @@ fn kind_of(value: &Expr, row: &DFSchema) -> Option<Special> {
     }
 }
 
-fn name_of(call: &Expr) -> &str {
+pub(super) fn name_of(call: &Expr) -> &str {
     match call {
         Expr::ScalarFunction(call) => call.name(),
         Expr::AggregateFunction(call) => call.func.name(),
@@ -310,6 +313,6 @@ pub fn printed(value: Expr, row: &DFSchema) -> Expr {
             let offset = print.call(vec![now.call(vec![]), lit("OF")]);
             binary_expr(cast(value, TEXT), Operator::StringConcat, offset)
         }
-        _ => value,
+        _ => vectors::printed(value, row),
     }
 }

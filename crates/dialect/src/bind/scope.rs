@@ -24,7 +24,7 @@ pub struct Scope {
     pub columns: Vec<Entry>,
     /// The columns of each table, under the name that the query has for it.
     pub tables: Vec<(TableReference, Vec<Entry>)>,
-    /// The one column of each function in `FROM`, under the function's alias.
+    /// The one column of each function in `FROM`, under the function's alias, and each `tableoid`.
     pub functions: Vec<Entry>,
     pub dependencies: Vec<Dependency>,
     /// The select list, in the clauses that can name its items.

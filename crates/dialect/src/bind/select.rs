@@ -193,7 +193,13 @@ impl Binder<'_> {
     ) -> Result<Vec<(String, Expr)>> {
         let found = self.scopes.iter().enumerate().rev().find_map(|(at, scope)| match table {
             [] => Some((at, scope.columns.clone())),
-            _ => Some((at, scope.columns_of(table)?.into_iter().cloned().collect())),
+            _ => {
+                let columns = scope.columns_of(table)?.into_iter();
+                Some((
+                    at,
+                    columns.filter(|it| it.column.name != super::TABLE_OID).cloned().collect(),
+                ))
+            }
         });
         let Some((scope, entries)) = found else {
             let message = format!("missing FROM-clause entry for table \"{}\"", table.join("."));

@@ -52,8 +52,10 @@ pub fn close_slices(expr: &mut Expr) -> pivotwell_protocol::Result<()> {
     }
     let number = |value: i32| Expr::value(Value::Number(value.to_string(), false));
     for access in access_chain {
-        if let AccessExpr::Subscript(Subscript::Slice { lower_bound, upper_bound, .. }) = access {
-            lower_bound.get_or_insert_with(|| number(1));
+        if let AccessExpr::Subscript(Subscript::Slice { lower_bound, upper_bound, stride }) = access
+        {
+            // A vector begins at 0. A stride counts from the bound, and PostgreSQL has none.
+            lower_bound.get_or_insert_with(|| number(stride.is_some().into()));
             upper_bound.get_or_insert_with(|| number(i32::MAX));
         }
     }

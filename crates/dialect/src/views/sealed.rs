@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::arrow::datatypes::{DataType, FieldRef, SchemaRef};
 use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList,
     MemorySchemaProvider, SchemaProvider, Session, TableProvider,
@@ -87,6 +87,10 @@ impl SealedViews {
             None => plan,
         };
         let plan = unseal(plan).and_then(|plan| columns::of_view(plan, view)).map_err(to_error)?;
+        let is_text = |at| {
+            view.columns.fields().get(at).is_some_and(|it: &FieldRef| it.data_type().is_string())
+        };
+        let plan = crate::print_vectors(plan, is_text).map_err(to_error)?;
         // Typing resolves the last names. Those that resolve here never look further out.
         let typed = crate::optimize::typed(state, plan.clone())?;
         let follows_a_first_type = self.follows_a_first_type(state, query, view).await?;

@@ -126,6 +126,9 @@ static FUNCTIONS: &[Function] = &[
         let column = call.number(1).and_then(|it| it.try_into().ok()).unwrap_or(0);
         Ok(call.relation(0).and_then(|index| keys::index_definition(call.snapshot, index, column)))
     }),
+    truth("pg_index_column_has_property", |call| {
+        keys::column_has_property(call.relation(0)?, call.number(1)?, &call.text(2)?)
+    }),
     text("pg_get_expr", |call| Ok(call.text(0))),
     number("pg_relation_size", size),
     number("pg_table_size", size),

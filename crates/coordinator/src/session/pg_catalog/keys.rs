@@ -61,6 +61,18 @@ pub fn index_definition(snapshot: &Snapshot, index: &Relation, column: usize) ->
     ))
 }
 
+/// For `pg_index_column_has_property`: what PostgreSQL says of a `column`, from 1, of a key's B-tree.
+pub fn column_has_property(index: &Relation, column: i64, property: &str) -> Option<bool> {
+    index.key.as_ref()?.columns.get(usize::try_from(column).ok()?.checked_sub(1)?)?;
+    match &*property.to_lowercase() {
+        "asc" | "nulls_last" | "orderable" | "returnable" | "search_array" | "search_nulls" => {
+            Some(true)
+        }
+        "desc" | "nulls_first" | "distance_orderable" => Some(false),
+        _ => None,
+    }
+}
+
 fn all_keys(snapshot: &Snapshot) -> impl Iterator<Item = (i32, &Relation, &Key)> {
     snapshot.relations.iter().filter_map(|(oid, index)| Some((*oid, index, index.key.as_ref()?)))
 }

@@ -38,18 +38,8 @@ pub fn rewrite(query: &mut Query, named: &mut Named) {
     if reads(query, is_empty) {
         assume_empty(query, &is_empty);
     }
-    let is_index = |name: &ObjectName| own_name(name).is_some_and(|name| name == "pg_index");
-    let reads_indexes = reads(query, is_index);
-    if reads_indexes {
-        vectors::rewrite(query);
-    }
     if let SetExpr::Select(select) = query.body.as_mut() {
-        for item in &mut select.projection {
-            show(item, as_name);
-            if reads_indexes {
-                show(item, vectors::printed);
-            }
-        }
+        select.projection.iter_mut().for_each(show_name);
     }
     let _ = query.visit(named);
 }
@@ -107,10 +97,10 @@ fn own_name(name: &ObjectName) -> Option<String> {
     (schema.is_none_or(|schema| schema == PG_CATALOG) && tables::exists(&name)).then_some(name)
 }
 
-/// Puts what `shown` makes of an item in its place, under the same name.
-fn show(item: &mut SelectItem, shown: fn(&Expr) -> Option<Expr>) {
+/// An item that is cast to one of the [`OID_TYPES`] shows its object's name.
+fn show_name(item: &mut SelectItem) {
     if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = &*item
-        && let Some(expr) = shown(expr)
+        && let Some(expr) = as_name(expr)
         && let Some(name) = item_name(item)
     {
         *item = SelectItem::ExprWithAlias { expr, alias: Ident::with_quote('"', name) };

@@ -16,12 +16,11 @@ use datafusion_pg_catalog::pg_catalog::{
     PG_CATALOG_TABLES, PgCatalogSchemaProvider, PgCatalogStaticTables, PgCatalogTable,
 };
 use pivotwell_dialect::{
-    CATALOG, Modifier, SqlType, is_internal, is_number, macro_names, session_state,
+    CATALOG, Modifier, SqlType, VECTORS, is_internal, is_number, macro_names, session_state,
 };
 use pivotwell_protocol::{Error, Result};
 
 use super::snapshot::{NAMESPACES, OWNER, Relation, Snapshot};
-use super::vectors::VECTORS;
 use super::{activity, functions, keys, view};
 use crate::pg_types::{described, numeric_modifier, type_size};
 

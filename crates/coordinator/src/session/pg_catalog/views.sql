@@ -26,6 +26,14 @@ SELECT c.oid AS relid, n.nspname AS schemaname, c.relname, c.reltuples::bigint A
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.relkind = 'r' AND n.nspname = 'public';
 
+CREATE VIEW pg_catalog.pg_stat_user_indexes AS
+SELECT t.oid AS relid, k.conindid AS indexrelid, n.nspname AS schemaname, t.relname,
+       k.conname AS indexrelname, 0::bigint AS idx_scan, 0::bigint AS idx_tup_read,
+       0::bigint AS idx_tup_fetch
+FROM pg_constraint k
+JOIN pg_class t ON t.oid = k.conrelid
+JOIN pg_namespace n ON n.oid = t.relnamespace;
+
 CREATE VIEW pg_catalog.pg_user AS
 SELECT rolname AS usename, oid AS usesysid, false AS usecreatedb, rolsuper AS usesuper,
        false AS userepl, false AS usebypassrls, '********' AS passwd,

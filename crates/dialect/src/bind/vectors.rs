@@ -1,0 +1,172 @@
+//! The vectors of `pg_index`, such as `indkey`. PostgreSQL counts their items from 0, and prints them with
+//! only spaces between.
+//!
+//! Here they are plain lists with a [mark](FromZero), which follows them through subqueries and views.
+
+use std::mem::take;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
+use datafusion::common::{DFSchema, ExprSchema, Result};
+use datafusion::functions_nested::expr_fn::cardinality;
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit,
+};
+use pivotwell_visit::TreeNode;
+
+use super::kinds::name_of;
+use crate::algebra::{named, project};
+use crate::functions::{
+    CONCATENATION, EACH_MINUS_ONE, FROM_ZERO, FromZero, ITEM, JOIN, NAMED_CAST, SLICE, SUBSCRIPTS,
+    TEXT, UNTYPED, item_type,
+};
+
+/// Prints the vectors among the columns of `query`, at the positions that are `wanted` as text.
+pub fn print_vectors(query: LogicalPlan, wanted: impl Fn(usize) -> bool) -> Result<LogicalPlan> {
+    let own = query.schema().clone();
+    let is_printed = |at| FromZero::of(own.field(at)) == Some(FromZero::Vector) && wanted(at);
+    if !(0..own.fields().len()).any(is_printed) {
+        return Ok(query);
+    }
+    let items = own.columns().into_iter().enumerate().map(|(at, column)| match is_printed(at) {
+        true => named(printed(column.clone().into(), &own), &column),
+        false => column.into(),
+    });
+    project(query, items.collect())
+}
+
+fn mark_of(value: &Expr, row: &DFSchema) -> Option<FromZero> {
+    match value {
+        Expr::Column(column) => FromZero::of(row.field_from_column(column).ok()?),
+        Expr::ScalarFunction(call) if call.func == *FROM_ZERO => {
+            FromZero::called(call.args[1].as_literal()?.try_as_str()??)
+        }
+        _ => None,
+    }
+}
+
+/// The text of a list that counts from 0. Any other value stays as it is.
+pub(super) fn printed(value: Expr, row: &DFSchema) -> Expr {
+    match mark_of(&value, row) {
+        Some(FromZero::Vector) => JOIN.call(vec![value, lit(" ")]),
+        Some(FromZero::Array) => joined([bounds(value.clone()), lit("="), cast(value, TEXT)]),
+        None => value,
+    }
+}
+
+fn bounds(list: Expr) -> Expr {
+    let last = cast(cardinality(list), DataType::Int32) - lit(1);
+    joined([lit("[0:"), cast(last, TEXT), lit("]")])
+}
+
+fn joined([first, second, third]: [Expr; 3]) -> Expr {
+    binary_expr(binary_expr(first, Operator::StringConcat, second), Operator::StringConcat, third)
+}
+
+fn count_from_one(subscript: &mut Expr) {
+    *subscript = cast(take(subscript), DataType::Int64) + lit(1_i64);
+}
+
+/// One node, whose operands are done. It reads only columns of `row`.
+pub(super) fn apply(mut expr: Expr, row: &DFSchema) -> Result<Expr> {
+    let mut first_mark = None;
+    expr.apply_children(|operand| {
+        first_mark = first_mark.or(mark_of(operand, row));
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let mark = match (&mut expr, first_mark) {
+        (Expr::ScalarFunction(call), _) if call.func == *SUBSCRIPTS => {
+            return subscripts(call.args.swap_remove(0), row);
+        }
+        (_, None) => return Ok(expr),
+        (_, Some(mark)) => mark,
+    };
+    if reads_text(&expr, mark, row) {
+        return Ok(expr.map_children(|it| Ok(Transformed::yes(printed(it, row))))?.data);
+    }
+    let is_list = |it: &Expr| it.get_type(row).is_ok_and(|own| item_type(&own).is_some());
+    let result = match &mut expr {
+        Expr::ScalarFunction(call) if call.func == *ITEM || call.func == *SLICE => {
+            call.args[1..].iter_mut().for_each(count_from_one);
+            None
+        }
+        // These keep the lower bound of their first array.
+        Expr::ScalarFunction(call)
+            if call.func == *CONCATENATION
+                || ["array_append", "array_concat", "array_prepend", "replace_items"]
+                    .contains(&call.name()) =>
+        {
+            let first = call.args.iter().find(|it| is_list(it));
+            first.and_then(|it| mark_of(it, row)).and(Some(FromZero::Array))
+        }
+        Expr::Cast(_) | Expr::TryCast(_) => Some(FromZero::Array),
+        Expr::Case(_) => Some(mark),
+        Expr::ScalarFunction(call) if call.func == *NAMED_CAST => Some(mark),
+        call => CHOICES.contains(&name_of(call)).then_some(mark),
+    };
+    Ok(match result {
+        Some(mark) if is_list(&expr) => mark.mark(expr),
+        _ => expr,
+    })
+}
+
+/// The calls whose result is one of the values that they are given.
+const CHOICES: [&str; 12] = [
+    "any_value",
+    "coalesce",
+    "first_value",
+    "greatest",
+    "lag",
+    "last_value",
+    "lead",
+    "least",
+    "max",
+    "min",
+    "nth_value",
+    "nullif",
+];
+
+/// Whether `expr` takes its operand, which has this `mark`, as text. A vector inside an array or a row is
+/// held as its text too.
+fn reads_text(expr: &Expr, mark: FromZero, row: &DFSchema) -> bool {
+    let is_vector = mark == FromZero::Vector;
+    let is_text = |it: &Expr| {
+        matches!(it, Expr::Placeholder(_))
+            || name_of(it) == UNTYPED.name()
+            || it.get_type(row).is_ok_and(|own| own.is_string())
+    };
+    match expr {
+        Expr::Cast(node) => node.field.data_type().is_string(),
+        Expr::BinaryExpr(pair) => is_vector && (is_text(&pair.left) || is_text(&pair.right)),
+        Expr::InList(test) => is_vector && test.list.iter().chain([&*test.expr]).any(is_text),
+        call => match name_of(call) {
+            "concat" | "concat_ws" | "format" => true,
+            name => is_vector && matches!(name, "array_agg" | "make_array" | "struct"),
+        },
+    }
+}
+
+/// Corrects the argument of [`SUBSCRIPTS`]. Its outermost call that measures or searches an array names that array.
+fn subscripts(mut value: Expr, row: &DFSchema) -> Result<Expr> {
+    let mut list = None;
+    value.apply(|part| match part {
+        Expr::ScalarFunction(call)
+            if matches!(call.name(), "array_extents" | "item_position" | "item_positions") =>
+        {
+            list = call.args.first().filter(|it| mark_of(it, row).is_some()).cloned();
+            Ok(TreeNodeRecursion::Stop)
+        }
+        _ => Ok(TreeNodeRecursion::Continue),
+    })?;
+    let Some(list) = list else { return Ok(value) };
+    if let Expr::ScalarFunction(call) = &mut value
+        && let ("item_position", [_, _, start]) = (call.func.name(), &mut call.args[..])
+    {
+        count_from_one(start);
+    }
+    Ok(match value.get_type(row)? {
+        text if text.is_string() => bounds(list),
+        several if several.is_nested() => EACH_MINUS_ONE.call(vec![value]),
+        _ => value - lit(1),
+    })
+}

@@ -1,0 +1,69 @@
+//! The marks of arrays that count from 0, as the vectors of `pg_index` do. `bind/vectors.rs` reads them.
+
+use std::sync::{Arc, LazyLock};
+
+use datafusion::arrow::array::{ArrayRef, AsArray, ListArray};
+use datafusion::arrow::datatypes::{DataType, Field, Int32Type};
+use datafusion::logical_expr::{Expr, lit};
+
+use super::{Function, as_given, define, item_type};
+
+/// In a field's metadata.
+const KEY: &str = "pivotwell.from_zero";
+
+pub const ALL: [&Function; 3] = [&FROM_ZERO, &SUBSCRIPTS, &EACH_MINUS_ONE];
+
+/// A list whose first subscript is 0.
+#[derive(Clone, Copy, PartialEq)]
+pub enum FromZero {
+    /// An `int2vector` or an `oidvector`, which is printed with only spaces between its items.
+    Vector,
+    /// An array that was made of a vector.
+    Array,
+}
+
+impl FromZero {
+    pub fn of(field: &Field) -> Option<Self> {
+        item_type(field.data_type())?;
+        Self::called(field.metadata().get(KEY)?)
+    }
+
+    pub fn called(name: &str) -> Option<Self> {
+        [Self::Vector, Self::Array].into_iter().find(|it| it.name() == name)
+    }
+
+    fn name(self) -> &'static str {
+        if self == Self::Vector { "vector" } else { "array" }
+    }
+
+    pub fn mark(self, list: Expr) -> Expr {
+        FROM_ZERO.call(vec![list, lit(self.name())])
+    }
+
+    pub(super) fn mark_field(self, mut field: Field) -> Field {
+        field.metadata_mut().insert(KEY.into(), self.name().into());
+        field
+    }
+}
+
+/// `__from_zero(list, 'vector')` is `list`, whose field has that mark. It is in no typed plan.
+pub static FROM_ZERO: Function = LazyLock::new(|| {
+    define("__from_zero", as_given, |types| Ok(types[0].clone()), |args, _| Ok(args[0].clone()))
+});
+
+/// `__subscripts(value)` is `value`, which tells subscripts of an array as if they began at 1. The binder
+/// takes it out, and corrects them if they do not.
+pub static SUBSCRIPTS: Function = LazyLock::new(|| {
+    define("__subscripts", as_given, |types| Ok(types[0].clone()), |args, _| Ok(args[0].clone()))
+});
+
+pub static EACH_MINUS_ONE: Function = LazyLock::new(|| {
+    let accepts = |_: &[DataType]| Some(vec![DataType::new_list(DataType::Int32, true)]);
+    let kernel = |args: &[ArrayRef], _: &DataType| {
+        let (item, offsets, items, nulls) = args[0].as_list::<i32>().clone().into_parts();
+        let items =
+            items.as_primitive::<Int32Type>().unary::<_, Int32Type>(|it| it.wrapping_sub(1));
+        Ok(Arc::new(ListArray::try_new(item, offsets, Arc::new(items), nulls)?) as ArrayRef)
+    };
+    define("__each_minus_one", accepts, |types| Ok(types[0].clone()), kernel)
+});
