@@ -3,6 +3,7 @@
 //! [`lift`] rewrites a correlated subquery as an uncorrelated plan plus join conditions. [`scalar`]
 //! and [`quantified`] join that to the outer rows. Neither ever adds or repeats an outer row.
 
+mod domain;
 mod items;
 mod lift;
 mod quantified;
@@ -53,8 +54,7 @@ struct Unnester {
     is_joined_later: bool,
     /// Whether a limit lies above the node at hand.
     is_limited: bool,
-    /// Rows that the node at hand reads twice, and that could come out differently. None contains one
-    /// that follows it.
+    /// Rows that the node at hand reads twice, and that could come out differently.
     repeated: Vec<LogicalPlan>,
 }
 
@@ -130,11 +130,13 @@ impl Unnester {
         Column::from_name(format!("__{kind}{}", self.names_given))
     }
 
-    fn read_twice(&mut self, rows: &LogicalPlan) {
+    /// A copy of `rows`, which will agree with them.
+    fn read_twice(&mut self, rows: &LogicalPlan) -> LogicalPlan {
         let can_vary = crate::with::can_vary(rows) || self.limited_rounds(rows).is_some();
         if can_vary && !self.repeated.contains(rows) {
             self.repeated.push(rows.clone());
         }
+        rows.clone()
     }
 
     /// The number of each row's round, if a limit may end the recursion that `rows` come from. Such rows
@@ -151,6 +153,8 @@ impl Unnester {
     ) -> Result<LogicalPlan> {
         let enclosing = mem::take(&mut self.repeated);
         let mut plan = step(self)?;
+        // Rows that contain others must be found before those change.
+        self.repeated.sort_by_cached_key(|rows| domain::count_nodes(rows, |_| true));
         for original in mem::replace(&mut self.repeated, enclosing).into_iter().rev() {
             let name = self.name("repeated").name;
             let agreed = match self.limited_rounds(&original) {

@@ -22,8 +22,8 @@ use pivotwell_visit::{PlanWalks, TreeNode};
 
 use super::{IDENTITY, Unnester, draws_for_each_row, reference_to, refers_to, selects_draws};
 use crate::algebra::{
-    aggregate, columns, contains, extend, filter, inline, join, map_exprs, map_inputs, mentions,
-    named, number_rows, project, replace, take, union,
+    aggregate, any_node, columns, contains, extend, filter, inline, join, map_exprs, map_inputs,
+    mentions, named, number_rows, project, replace, take, union,
 };
 use crate::functions::{float_bits, is_division, of_float_bits};
 use crate::with::{computed_once, materialized, repeatable};
@@ -94,6 +94,8 @@ struct Lifter<'a> {
     outer: &'a LogicalPlan,
     /// One reference to each outer column that the subquery uses.
     references: Vec<Expr>,
+    /// Whether an outer value can make the subquery raise an error.
+    can_fail: bool,
     /// The correlated queries that are computed once, by their marks. Each is lifted once.
     shared: HashMap<String, Lifted>,
 }
@@ -128,7 +130,8 @@ impl<'a> Lifter<'a> {
             let field = outer.schema().qualified_field_from_column(&number)?.1.clone();
             references.push(Expr::OuterReferenceColumn(field, number));
         }
-        Ok(Self { unnester, outer, references, shared: HashMap::new() })
+        let can_fail = any_node(inner, super::domain::can_fail);
+        Ok(Self { unnester, outer, references, can_fail, shared: HashMap::new() })
     }
 
     fn is_reference(&self, expr: &Expr) -> bool {
@@ -227,13 +230,15 @@ impl<'a> Lifter<'a> {
 
     /// The distinct values of the outer references. Floats are their bits, or -0 would become 0.
     fn domain(&mut self) -> Result<(LogicalPlan, Vec<Expr>)> {
-        self.unnester.read_twice(self.outer);
+        let read = self.references.iter().filter_map(|it| reference_to(it, self.outer.schema()));
+        let rows =
+            self.unnester.rows_for_domain(self.outer, read.cloned().collect(), self.can_fail)?;
         let used = self.references.iter().filter_map(|reference| {
             let column = reference_to(reference, self.outer.schema())?;
             Some(float_bits(column.clone().into(), type_of(reference)))
         });
         let groups = used.map(|value| named(value, &self.unnester.name("outer")));
-        let plan = aggregate(self.outer.clone(), groups.collect(), vec![])?;
+        let plan = aggregate(rows, groups.collect(), vec![])?;
         let values = columns(plan.schema());
         Ok((plan, values))
     }
