@@ -23,6 +23,7 @@ mod pattern;
 mod picture;
 mod printing;
 mod regex;
+mod series_parts;
 mod sorting;
 mod stock;
 mod strings;
@@ -84,6 +85,7 @@ pub use self::padded::{IN_ROW, TO_CHARACTER, TO_VARYING, TRIM_ITEMS, WITH_SPACES
 pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
 pub use self::printing::{PRINT, is_printed, is_row, print};
 pub use self::regex::RESPELL_REGEX;
+pub use self::series_parts::{PART_BOUNDS, PART_ITEMS};
 pub use self::sorting::{
     INTERPOLATE, PERCENTILE_RANK, SORT_LIST, WITHOUT_REPEATS, check_fraction, direction,
     directions, discrete_rank, sort_keys, sort_lists,
@@ -113,7 +115,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
         .chain(vectors::ALL)
         .chain([&COALESCE, &UNTYPED, &OF_ARRAY, &TO_CHARACTER]);
     let all = all.chain([&PROVISIONAL, &LISTS, &WITH_SPACES, &TRIM_ITEMS, &TO_VARYING]);
-    let all = all.chain([&RANGE_KEY, &NUMERIC_SERIES, &ROW_ID]);
+    let all = all.chain([&RANGE_KEY, &NUMERIC_SERIES, &PART_BOUNDS, &ROW_ID]);
     let all = all.chain([&crate::aggregates::SPREAD, &crate::aggregates::ZERO_LIKE]);
     all.map(|function| Arc::clone(function))
         .chain(time::all())

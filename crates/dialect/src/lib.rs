@@ -6,7 +6,7 @@
 //! | [`parse`]    | `parse`, `limits`, `accepted`                             | statements          |
 //! | [`plan`]     | `syntax`, `bind`, `with`                                  | the plan as written |
 //! | [`optimize`] | `typing`, `subquery`, `simplify`, `pushdown`,             | a plan to lower     |
-//! |              | `collecting`, `grouping`, `guards`                        |                     |
+//! |              | `collecting`, `grouping`, `guards`, `series`              |                     |
 //!
 //! Whoever runs a plan then has [`defer_errors`] keep it from raising errors that the answer does not need.
 //!
@@ -35,6 +35,7 @@ mod picking;
 mod plan;
 mod pushdown;
 mod sampling;
+mod series;
 mod session;
 mod simplify;
 pub mod size;

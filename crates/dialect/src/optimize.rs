@@ -69,6 +69,7 @@ fn run_passes(state: &SessionState, plan: LogicalPlan, shows_zeros: bool) -> Res
             .and_then(grouping::improve)
             .and_then(guards::guard_filtered)
             .and_then(grouping::replace_stock_calls)
+            .and_then(crate::series::in_parts)
     };
     let plan = with_deep_stack(|| {
         typing::resolve(plan, &simplifier, shows_zeros)

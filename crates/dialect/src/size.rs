@@ -16,9 +16,12 @@ use datafusion::arrow::datatypes::{
 };
 use datafusion::common::{DataFusionError, Result};
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    ColumnarValue, Expr, LogicalPlan, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
+    ScalarUDFImpl, Signature,
 };
 use pivotwell_protocol::{Bytes, Error, SqlState};
+
+use crate::algebra::mentions;
 
 static BATCH_BYTES: AtomicUsize = AtomicUsize::new(4 << 20);
 static ROW_BYTES: AtomicUsize = AtomicUsize::new(4 << 20);
@@ -120,6 +123,12 @@ fn growth(function: &str) -> Option<Growth> {
         },
         _ => return None,
     })
+}
+
+/// If one of the node's calls can outgrow its row: the most rows for which its results surely fit a batch.
+pub fn safe_rows(node: &LogicalPlan) -> Option<usize> {
+    let grows = mentions(node, |it| can_outgrow_row(it) || crate::series::is_series(it));
+    grows.then(|| (batch_limit() / row_limit()).max(1))
 }
 
 /// Whether the values in a row can make this call's result many times as large as they are.

@@ -34,9 +34,12 @@ enum Use {
 pub(super) fn before(next: Option<&Step>, input: Plan) -> Plan {
     let usage = match next {
         None | Some(Step::Join(_)) => Use::Passes,
-        Some(Step::Apply(Operator::Project(_) | Operator::TopN(_) | Operator::Limit { .. })) => {
-            Use::Passes
-        }
+        Some(Step::Apply(
+            Operator::Project(_)
+            | Operator::TopN(_)
+            | Operator::Limit { .. }
+            | Operator::Unnest { .. },
+        )) => Use::Passes,
         Some(Step::Apply(Operator::Sort { .. } | Operator::Window(_))) => Use::Keeps,
         Some(Step::Apply(_)) => Use::Regroups,
     };

@@ -39,13 +39,13 @@ use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, Phy
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pivotwell_dialect::effects::is_fallible;
-use pivotwell_dialect::{Attempt, defer_errors, field_has_spellings};
+use pivotwell_dialect::{Attempt, defer_errors, field_has_spellings, size};
 use pivotwell_protocol::ColumnId;
 use pivotwell_runtime::exec::Exec;
 use pivotwell_visit::{PlanWalks, TreeNode};
 
 use self::unseen::Seen;
-use super::project::ProjectExec;
+use super::project::{ProjectExec, slices};
 use super::window::append_calls;
 use super::{Plan, Thrift};
 use crate::program::enclose;
@@ -59,8 +59,11 @@ pub async fn run_locally(
     let plan = plan.transform_up(|node| Ok(rounds::without_idle_sort(node)))?.data;
     let plan = defer_errors(plan, true)?.transform_up(with_plain_operands)?.data;
     let plan = plan.transform_up(rounds::with_rows_counted)?.data;
-    let plan =
-        plan.transform_up(|node| isolate(with_our_kernels(node)?).map(Transformed::yes))?.data;
+    let plan = plan
+        .transform_up(|node| {
+            isolate(with_our_kernels(with_small_batches(node)?)?).map(Transformed::yes)
+        })?
+        .data;
     let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(Isolator)]);
     let plan = planner.create_physical_plan(&plan, &state).await?;
     let plan = plan.transform_up(sort_inputs)?.data.transform_up(compare_keys)?.data;
@@ -161,6 +164,8 @@ struct Isolated {
     /// They name columns by position, as [`by_position`] does.
     calls: Vec<Expr>,
     schema: DFSchemaRef,
+    /// The most rows that its reader may get at a time.
+    batch_rows: Option<usize>,
 }
 
 fn isolate(node: LogicalPlan) -> Result<LogicalPlan> {
@@ -187,7 +192,21 @@ fn isolate(node: LogicalPlan) -> Result<LogicalPlan> {
         }
         other => (other, Vec::new()),
     };
-    Ok(LogicalPlan::Extension(Extension { node: Arc::new(Isolated { input, calls, schema }) }))
+    Ok(LogicalPlan::Extension(Extension {
+        node: Arc::new(Isolated { input, calls, schema, batch_rows: None }),
+    }))
+}
+
+/// A worker starts again with smaller batches if their values grow too large. Here rows may have been
+/// sent by then, so a node whose values can grow gets few rows from the start.
+fn with_small_batches(node: LogicalPlan) -> Result<LogicalPlan> {
+    let batch_rows @ Some(_) = size::safe_rows(&node) else { return Ok(node) };
+    let cut = node.map_children(|input| {
+        let schema = input.schema().clone();
+        let node = Arc::new(Isolated { input, calls: Vec::new(), schema, batch_rows });
+        Ok(Transformed::yes(LogicalPlan::Extension(Extension { node })))
+    });
+    Ok(cut?.data)
 }
 
 fn id(position: usize) -> ColumnId {
@@ -257,8 +276,12 @@ impl ExtensionPlanner for Isolator {
                 Arc::new(Schema::new(fields.collect_vec()))
             }
         };
-        let calls = node.calls.clone();
-        Ok(Some(Arc::new(IsolatedExec { calls, ..IsolatedExec::new(inputs[0].clone(), schema) })))
+        let (calls, batch_rows) = (node.calls.clone(), node.batch_rows);
+        Ok(Some(Arc::new(IsolatedExec {
+            calls,
+            batch_rows,
+            ..IsolatedExec::new(inputs[0].clone(), schema)
+        })))
     }
 }
 
@@ -268,6 +291,7 @@ impl ExtensionPlanner for Isolator {
 struct IsolatedExec {
     input: Plan,
     calls: Vec<Expr>,
+    batch_rows: Option<usize>,
     /// For a term of a recursion: the rows that it drops, and whether it is the first term.
     seen: Option<(Seen, bool)>,
     properties: Arc<PlanProperties>,
@@ -278,7 +302,13 @@ impl IsolatedExec {
         let (order, one) =
             (EquivalenceProperties::new(schema), Partitioning::UnknownPartitioning(1));
         let properties = PlanProperties::new(order, one, EmissionType::Both, Boundedness::Bounded);
-        Self { input, calls: Vec::new(), seen: None, properties: Arc::new(properties) }
+        Self {
+            input,
+            calls: Vec::new(),
+            batch_rows: None,
+            seen: None,
+            properties: Arc::new(properties),
+        }
     }
 
     fn windows(&self, output: SchemaRef) -> Result<Plan> {
@@ -339,6 +369,9 @@ impl ExecutionPlan for IsolatedExec {
         let input = self.input.clone();
         let partitions = stream::iter(0..input.output_partitioning().partition_count());
         let batches = partitions.map(move |at| input.execute(at, context.clone())).try_flatten();
+        let most = self.batch_rows.unwrap_or(usize::MAX);
+        let batches =
+            batches.map_ok(move |it| stream::iter(slices(it, most).map(Ok))).try_flatten();
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 }

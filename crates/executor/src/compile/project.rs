@@ -14,8 +14,9 @@ use datafusion::common::{Result, internal_err};
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::Column;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use pivotwell_dialect::size;
 use pivotwell_runtime::batch::{batch_of, cast_strictly};
 use pivotwell_runtime::exec::{Batches, Exec, Plan};
 
@@ -53,6 +54,23 @@ impl ProjectExec {
         Self { rows: rows.clone(), ..self }
     }
 
+    /// The projection of `batch`, in several parts if a function finds its results too large for one.
+    fn in_parts(self: Arc<Self>, batch: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
+        let mut waiting = vec![batch];
+        std::iter::from_fn(move || {
+            loop {
+                let batch = waiting.pop()?;
+                let result = self.project(&batch);
+                match result.as_ref().err().and_then(size::fitting_rows) {
+                    Some(most) if most < batch.num_rows() => {
+                        waiting.extend(slices(batch, most).rev())
+                    }
+                    _ => return Some(result),
+                }
+            }
+        })
+    }
+
     fn project(&self, batch: &RecordBatch) -> Result<RecordBatch> {
         let (schema, rows) = (self.schema(), batch.num_rows());
         let columns = self.values.iter().zip(schema.fields()).map(|(value, field)| {
@@ -75,9 +93,19 @@ impl Exec for ProjectExec {
     }
 
     fn run(&self, context: Arc<TaskContext>) -> Result<Batches> {
-        let own = self.clone();
-        Ok(self.input.execute(0, context)?.map(move |batch| own.project(&batch?)).boxed())
+        let own = Arc::new(self.clone());
+        let parts = move |batch| stream::iter(own.clone().in_parts(batch));
+        Ok(self.input.execute(0, context)?.map_ok(parts).try_flatten().boxed())
     }
+}
+
+/// `batch`, in parts of at `most` so many rows.
+pub(super) fn slices(
+    batch: RecordBatch,
+    most: usize,
+) -> impl DoubleEndedIterator<Item = RecordBatch> {
+    let rows = batch.num_rows();
+    (0..rows.max(1)).step_by(most).map(move |at| batch.slice(at, most.min(rows - at)))
 }
 
 impl fmt::Display for ProjectExec {
