@@ -5,6 +5,7 @@ mod arguments;
 mod arrays;
 mod bytes;
 mod casts;
+mod choices;
 mod clock;
 mod coalesce;
 mod constraints;
@@ -56,6 +57,7 @@ pub use self::casts::{
     FEW_DECIMALS, NARROW, TO_NUMBER, TO_NUMERIC, TRIMMED, TRY_NUMBER, as_cast, digits_of,
     fitting_type, numeric_type, to_number,
 };
+pub use self::choices::{GREATEST_FLOAT, LEAST_FLOAT, NULL_IF, NULL_IF_FLOAT};
 pub use self::clock::{STATEMENT_TIMESTAMP, instant};
 pub use self::coalesce::COALESCE;
 pub use self::constraints::{CHECK_UNIQUE, FIT_DIGITS, FIT_LENGTH, FIT_SCALE};
@@ -107,6 +109,7 @@ pub fn all() -> Vec<Arc<ScalarUDF>> {
     let all = all.chain(sorting::ALL).chain(casts::ALL).chain(constraints::ALL);
     let all = all.chain(arrays::ALL).chain(bytes::ALL).chain(order::ALL).chain(printing::ALL);
     let all = all
+        .chain(choices::ALL)
         .chain(deferred::ALL)
         .chain(float_bits::ALL)
         .chain(kinds::ALL)

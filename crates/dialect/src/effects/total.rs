@@ -20,6 +20,9 @@ use crate::functions::as_cast;
 pub const TOTAL_FUNCTIONS: &[&str] = &[
     "__character",
     "__first_present",
+    "__greatest_float",
+    "__least_float",
+    "__nullif_float",
     "__varying",
     "array_has",
     "array_item",

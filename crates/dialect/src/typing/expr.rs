@@ -468,7 +468,6 @@ fn null_if(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         return when(is_equal.is_not_true(), value.clone()).end();
     }
     unify(call.args.iter_mut().collect(), schema, Meeting::Operator("="))?;
-    call.args.iter_mut().try_for_each(|arg| unsign_zero(arg, schema))?;
     let result = keys::expr(coerce(Expr::ScalarFunction(call), schema)?, schema)?;
     let common = result.get_type(schema)?;
     Ok(convert(result, &common, &numbers::as_compared(&own, &common)))

@@ -28,9 +28,10 @@ use crate::functions::time::{
     INTERVAL_SPAN, LONGEST, SHORTEST, holds_interval,
 };
 use crate::functions::{
-    ADD, DIVIDE, Json, KEYED, KEYED_CHARACTERS, OF_KEYED, ORDER_KEY, TO_CHARACTER, TRIM_ITEMS,
-    TRIMMED, WITHOUT_REPEATS, holds_plain_numeric, is_equal_by_key, is_ordered_by_key,
-    is_plain_numeric, numeric_type, padded_width,
+    ADD, DIVIDE, GREATEST_FLOAT, Json, KEYED, KEYED_CHARACTERS, LEAST_FLOAT, NULL_IF,
+    NULL_IF_FLOAT, OF_KEYED, ORDER_KEY, TO_CHARACTER, TRIM_ITEMS, TRIMMED, WITHOUT_REPEATS,
+    holds_plain_numeric, is_equal_by_key, is_ordered_by_key, is_plain_numeric, numeric_type,
+    padded_width,
 };
 
 fn has_interval(value: &Expr, schema: &DFSchema) -> bool {
@@ -144,11 +145,16 @@ fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>
         match name {
             "greatest" | "least" => return choose_by_key(call, &KEYED, schema).map(Some),
             "nullif" if !args[0].is_volatile() => return null_if(args, schema).map(Some),
-            "nullif" if holds_plain_numeric(&args[0].get_type(schema)?) => {
-                args.iter_mut().for_each(|arg| *arg = TRIMMED.call(vec![std::mem::take(arg)]))
-            }
+            "nullif" => return Ok(Some(NULL_IF.call(std::mem::take(args)))),
             _ => {}
         }
+    }
+    let of_floats =
+        [("greatest", &GREATEST_FLOAT), ("least", &LEAST_FLOAT), ("nullif", &NULL_IF_FLOAT)];
+    if let Some((_, own)) = of_floats.iter().find(|it| it.0 == name)
+        && args.iter().all(|arg| is_float(arg, schema))
+    {
+        return Ok(Some(own.call(std::mem::take(args))));
     }
     if !may_compare || !args.iter().any(|arg| has_interval(arg, schema)) {
         return Ok(None);
@@ -157,6 +163,7 @@ fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>
         "greatest" => LONGEST.call(std::mem::take(args)),
         "least" => SHORTEST.call(std::mem::take(args)),
         "nullif" if !args[0].is_volatile() => null_if(args, schema)?,
+        "nullif" => NULL_IF.call(std::mem::take(args)),
         "array_sort" | "array_min" | "array_max" => {
             args[0] = INTERVAL_KEY.call(vec![std::mem::take(&mut args[0])]);
             INTERVAL_OF_KEY.call(vec![call.func.call(std::mem::take(args))])
@@ -170,7 +177,7 @@ fn function(call: &mut ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>
             }
             return Ok(None);
         }
-        "nullif" | "array_distinct" | "array_union" | "array_intersect" | "array_except" => {
+        "array_distinct" | "array_union" | "array_intersect" | "array_except" => {
             return refuse(name);
         }
         _ if name.starts_with("array_remove") || name.starts_with("array_replace") => {

@@ -127,6 +127,9 @@ fn written_name(function: &str) -> &str {
     match function {
         "__error_of" => "error_in",
         "__first_present" => "coalesce",
+        "__greatest_float" => "greatest",
+        "__least_float" => "least",
+        "__nullif_float" => "nullif",
         "__pick" => "percentiles",
         "sum_bigint" | "sum_real" => "sum",
         "min_float" => "min",

@@ -206,7 +206,11 @@ impl Estimator {
             ("date_trunc", _, Some((grain, range))) => {
                 Profile { grain, ..mapped }.within(Some(range))
             }
-            ("lower" | "upper" | "btrim" | "ltrim" | "rtrim" | "coalesce" | "nullif", ..) => {
+            (
+                "lower" | "upper" | "btrim" | "ltrim" | "rtrim" | "coalesce" | "nullif"
+                | "__nullif_float",
+                ..,
+            ) => {
                 mapped.width = match only {
                     // Text is cast to the one layout that the function takes.
                     Expr::Cast(cast) if result.is_string() => self.derive(&cast.expr, result).width,
