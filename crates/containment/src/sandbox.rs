@@ -2,7 +2,8 @@
 
 use std::any::Any;
 use std::cell::Cell;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::io::Write;
+use std::panic::{AssertUnwindSafe, PanicHookInfo, catch_unwind};
 use std::sync::atomic::{AtomicBool, AtomicIsize, Ordering::Relaxed};
 use std::sync::{Arc, Once};
 
@@ -122,7 +123,7 @@ impl Sandbox {
             let usual = std::panic::take_hook();
             std::panic::set_hook(Box::new(move |panic| {
                 note_poison(panic.payload_as_str().unwrap_or(""));
-                usual(panic);
+                if wants_backtrace() { report_with_backtrace(panic) } else { usual(panic) }
             }));
         });
         Arc::new(self)
@@ -166,6 +167,22 @@ impl Sandbox {
         *self.breach.lock() = Some(breach);
         self.lost.cancel();
     }
+}
+
+fn wants_backtrace() -> bool {
+    std::env::var_os("RUST_BACKTRACE").is_some_and(|it| it != "0")
+}
+
+/// The standard hook keeps the symbols that it loads for a backtrace, which on a small worker is memory
+/// that later queries need.
+fn report_with_backtrace(panic: &PanicHookInfo) {
+    // The symbols are not charged to the work that panicked.
+    let turn = TURN.take();
+    let (thread, trace) = (std::thread::current(), backtrace::Backtrace::new());
+    let name = thread.name().unwrap_or("<unnamed>");
+    let _ = writeln!(std::io::stderr(), "\nthread '{name}' {panic}\nstack backtrace:\n{trace:?}");
+    backtrace::clear_symbol_cache();
+    TURN.set(turn);
 }
 
 /// Whether any work in this process has ended as [`Breach::Poisoned`].

@@ -159,3 +159,22 @@ fn c18_a_static_that_a_refusal_has_poisoned_is_not_the_next_users_fault() {
     assert_eq!(Sandbox::new(None).enter(|| TABLE.len()), Err(Breach::Poisoned));
     assert!(is_poisoned());
 }
+
+/// It runs itself in a process of its own, which has the variable set and has loaded no symbols yet.
+#[test]
+fn sql25_a_backtrace_keeps_no_memory() {
+    const IS_CHILD: &str = "PIVOTWELL_TEST_BACKTRACE";
+    if std::env::var_os(IS_CHILD).is_some() {
+        let sandbox = Sandbox::new(None);
+        assert!(sandbox.enter::<()>(|| panic!("on purpose")).is_err());
+        return assert!(sandbox.held() < MIB / 8, "{} bytes are held", sandbox.held());
+    }
+    let child = std::process::Command::new(std::env::current_exe().unwrap())
+        .args(["sql25_", "--nocapture"])
+        .envs([(IS_CHILD, "1"), ("RUST_BACKTRACE", "1")])
+        .output()
+        .unwrap();
+    let log = String::from_utf8_lossy(&child.stderr);
+    assert!(child.status.success(), "{log}");
+    assert!(log.contains("on purpose") && log.contains("::enter"), "{log}");
+}
