@@ -51,6 +51,7 @@ pub use self::idle_casts::without_idle_casts;
 pub use self::implicit::is_quoted;
 pub use self::keys::{field_has_spellings, type_has_spellings};
 pub use self::numbers::is_integer_series;
+pub use self::order::tests_series;
 pub use self::order::{keep as keep_order, keep_past_mark as keep_order_past_mark};
 pub use self::parameters::ParameterTypes;
 use self::shown::ShownColumns;

@@ -9,6 +9,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, Limit, LogicalPlan, Sort, Un
 use super::{Deferral, Deferred, Place};
 use crate::algebra::{columns, contains, filter, inline, named, project, refresh, take};
 use crate::functions::Attempt;
+use crate::typing::tests_series;
 
 impl Deferral {
     /// The input of a node that may choose among its rows. The choice depends on all of them, so the
@@ -19,7 +20,7 @@ impl Deferral {
         place: Place,
         raises: bool,
     ) -> Result<Deferred> {
-        if place.is_hidden || place.defers_rows {
+        if raises || place.is_hidden || place.defers_rows {
             let below = Place { defers_values: true, defers_rows: raises, ..place };
             return self.node(take(input), &below);
         }
@@ -55,7 +56,8 @@ impl Deferral {
         if !place.is_hidden {
             below.needed.extend(keys.flat_map(Expr::column_refs).cloned());
         }
-        let input = self.candidates(node.input, below, place.is_hidden && node.fetch.is_some())?;
+        let raises = node.fetch.is_some() && (place.is_hidden || tests_series(&node.input));
+        let input = self.candidates(node.input, below, raises)?;
         let checks = unseen.into_iter().map(|key| Ok(input.read(key)?.is_null().is_not_null()));
         let checks = checks.collect::<Result<_>>()?;
         for key in &mut node.expr {

@@ -26,6 +26,8 @@ use crate::algebra::{
     any_node, columns, contains, extend, map_exprs, map_inputs, mentions, named, project, refresh,
     take, union, values,
 };
+use crate::barrier::hidden_view;
+use crate::effects::is_fallible;
 use crate::functions::{ROUND_NUMBER, ROW_ID};
 use crate::names::numbered;
 use crate::subquery::{is_outer, is_subquery};
@@ -102,7 +104,9 @@ enum Reader {
 
 fn keep_for(rows: LogicalPlan, reader: Reader) -> Result<LogicalPlan> {
     let search = Search::below(&rows);
-    match loses_order(&rows, Moved::No, reader, search) {
+    // Only a sort raises the errors of no rows but those that it has chosen.
+    let defers_errors = reader == Reader::Limit && tests_series(&rows);
+    match defers_errors || loses_order(&rows, Moved::No, reader, search) {
         true if reader == Reader::Limit && !search.numbers_rows => sorted_below_items(rows, search),
         true => sorted_again(rows, search),
         false => Ok(rows),
@@ -641,6 +645,23 @@ fn series_of(scan: &TableScan) -> Option<Series> {
         is_one_slice: steps <= SHORT_SERIES,
         is_long: steps > LONG_SERIES,
     })
+}
+
+/// Whether `rows` only filters and projects a series, by a condition that can fail. PostgreSQL tests its
+/// items in turn, and so none after those that a limit takes.
+pub fn tests_series(mut rows: &LogicalPlan) -> bool {
+    let mut can_fail = false;
+    loop {
+        match rows {
+            _ if mentions(rows, |it| is_subquery(it) || is_outer(it)) => return false,
+            _ if computed_once(rows).or(hidden_view(rows)).is_some() => return false,
+            LogicalPlan::TableScan(scan) => return can_fail && series_of(scan).is_some(),
+            LogicalPlan::Filter(test) => can_fail |= is_fallible(&test.predicate, rows.schema()),
+            LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => {}
+            _ => return false,
+        }
+        rows = rows.inputs()[0];
+    }
 }
 
 const KEY: &str = "__order";
