@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster
+from tests.bugs import known_issue
 from tests.bugs.test_security import SETUP, SMALL, ada, grant_view, root
 
 __all__ = ["ada", "root"]
@@ -239,6 +240,37 @@ def test_sec14_nor_does_one_that_is_masked_without_a_case(root, ada, tmp_path, m
 def test_sec14_nor_do_replacements_that_multiply(root, ada):
     item = "replace(" * 4 + "x" + f", 'a', '{'a' * 16}')" * 4
     below, above = search_beside(root, ada, item, "text", "a" * 100_000)
+    assert below == above
+
+
+def search_layers(root, ada, item, layers, length=100_000):
+    """The same, where each of several subqueries computes `x` anew from a long hidden text."""
+    root.execute(f"""CREATE OR REPLACE TABLE pay AS SELECT * FROM
+        (VALUES ('open', 100, 'b'), ('board', 73519, repeat('a', {length}))) v (team, pay, x)""")
+    rows = "pay"
+    for _ in range(layers):
+        rows = f"(SELECT team, pay, {item} AS x FROM {rows}) s"
+    return search(root, ada, f"SELECT * FROM {rows} WHERE team IN (SELECT team FROM shown)")
+
+
+@pytest.mark.parametrize(
+    "item, layers",
+    [
+        (f"replace(replace(x, 'a', '{'a' * 16}'), 'a', '{'a' * 16}')", 1),
+        (f"replace(x, 'a', '{'a' * 16}')", 4),
+        ("x || x || x || x", 5),
+        ("concat(x, x, x, x)", 5),
+        ("format('%90000000s', nullif(x, 'b'))", 1),
+    ],
+)
+def test_sec16_nor_does_any_other_way_to_grow(root, ada, item, layers):
+    below, above = search_layers(root, ada, f"CASE WHEN x <> 'b' THEN {item} END", layers)
+    assert below == above
+
+
+@known_issue("a huge hidden text that a view doubles can be searched for", fails_with="'53200' ==")
+def test_sec16_nor_does_a_text_that_nearly_fills_a_row(root, ada):
+    below, above = search_layers(root, ada, "x || x || x || x", 1, 3_900_000)
     assert below == above
 
 

@@ -11,6 +11,7 @@
 //! The barrier is an alias with a name that no statement can write.
 
 mod audit;
+mod growth;
 pub(crate) mod isolation;
 
 use datafusion::arrow::datatypes::DataType;

@@ -139,33 +139,23 @@ pub(crate) fn can_outgrow_row(expr: &Expr) -> bool {
     };
     let can_grow = match call.name() {
         // These put a text in each of many places.
-        "replace" | "regexp_replace" => {
-            growth_by_replacing(expr) > SHORT_TEXT.pow(2)
-                || !call.args.iter().skip(2).take(1).all(is_short)
-        }
+        "replace" | "regexp_replace" => !call.args.iter().skip(2).take(1).all(is_short),
         "array_text" => !call.args.iter().skip(1).all(is_short),
-        // Its pattern can give a width, or take one from an argument.
         "format" => call.args.first().is_some_and(|pattern| {
-            pattern.as_literal().and_then(|it| it.try_as_str()?).is_none_or(|it| it.contains('*'))
+            pattern.as_literal().and_then(|it| it.try_as_str()?).is_none_or(pads_or_repeats)
         }),
         name => growth(name).is_some(),
     };
     can_grow && expr.any_column_refs()
 }
 
-/// The most by which the constant replacements in `expr` multiply a text's length together.
-fn growth_by_replacing(expr: &Expr) -> usize {
-    let factor = std::cell::Cell::new(1_usize);
-    crate::algebra::contains(expr, |part| {
-        if let Expr::ScalarFunction(call) = part
-            && matches!(call.name(), "replace" | "regexp_replace")
-            && let Some(text) = call.args.get(2).and_then(|it| it.as_literal()?.try_as_str()?)
-        {
-            factor.set(factor.get().saturating_mul(text.len().max(1)));
-        }
-        false
-    });
-    factor.get()
+/// Whether a pattern of `format` has a width of over 99 or from an argument, or can use an argument again.
+fn pads_or_repeats(pattern: &str) -> bool {
+    let mut options = pattern
+        .split('%')
+        .skip(1)
+        .filter_map(|it| it.split(|c| !"0123456789-*$".contains(c)).next());
+    options.any(|it| it.contains(['*', '$']) || it.trim_start_matches('-').len() > 2)
 }
 
 /// `function`, made to check the size of its result first if it can outgrow its arguments.

@@ -16,6 +16,7 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use pivotwell_visit::PlanWalks;
 
+use super::growth::can_outgrow_rows;
 use super::{Auditor, hidden_view};
 use crate::algebra::{any_node, map_inputs, mentions};
 use crate::deferral::defer_in_view;
@@ -66,13 +67,14 @@ impl Isolation<'_> {
             true => self.auditor.mark_scans(plan, self.finish),
             false => Ok(plan),
         };
-        if !any_node(&plan, can_fail) {
+        let grows = plan.inputs().into_iter().any(|it| on_unshown_rows(it, can_outgrow_rows));
+        if !grows && !any_node(&plan, can_fail) {
             return in_place(plan);
         }
         let alone = (self.finish)(plan.clone())?;
         let [view] = alone.inputs()[..] else { return Ok(plan) };
         let (deferred, fallible) = defer_in_view(view.clone())?;
-        let can_leak = fails_on_unshown_rows(&deferred);
+        let can_leak = grows || on_unshown_rows(&deferred, |rows| any_node(rows, can_fail));
         let names = plan.schema().columns();
         self.fallible.extend(fallible.into_iter().map(|at| names[at].clone()));
         match can_leak {
@@ -92,12 +94,12 @@ impl Isolation<'_> {
     }
 }
 
-/// Whether an error can be raised at or below a node that drops rows.
+/// Whether some node that drops rows, with all that is below it, passes the `test`.
 #[recursive::recursive]
-fn fails_on_unshown_rows(plan: &LogicalPlan) -> bool {
+fn on_unshown_rows(plan: &LogicalPlan, test: fn(&LogicalPlan) -> bool) -> bool {
     match keeps_all_rows(plan) {
-        true => plan.inputs().into_iter().any(fails_on_unshown_rows),
-        false => any_node(plan, can_fail),
+        true => plan.inputs().into_iter().any(|input| on_unshown_rows(input, test)),
+        false => test(plan),
     }
 }
 
