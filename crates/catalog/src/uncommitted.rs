@@ -24,7 +24,7 @@ use crate::contents::{Contents, Edit, Meaning, Written, conflict, conflict_for, 
 use crate::manifests::{
     Checked, check_disks, has_more_copies, has_rows_since, revise_in, save_written,
 };
-use crate::{Author, Catalog, Table, Transaction};
+use crate::{Author, Catalog, Table, Transaction, UserChange};
 
 pub(crate) struct Uncommitted {
     scope: Scope,
@@ -46,6 +46,14 @@ pub enum Scope {
     Several,
     /// One change, which a handle outside any transaction makes.
     Change,
+}
+
+/// A table or a view that a transaction takes away.
+pub struct Removal {
+    pub name: String,
+    pub is_view: bool,
+    /// Another gets its name.
+    pub is_replaced: bool,
 }
 
 /// What only a commit's caller knows.
@@ -256,6 +264,31 @@ impl Catalog {
         let withdraws = |edit: &Edit| matches!(edit, Edit::Users(it) if it.withdraws_access());
         let edits = || uncommitted.edits.iter();
         edits().any(withdraws) && edits().all(|it| withdraws(it) || it.changes_nothing())
+    }
+
+    /// The committed tables and views that it drops or replaces.
+    pub fn removals(&self) -> Vec<Removal> {
+        let Some(uncommitted) = self.1.as_ref().map(|it| it.lock()) else { return Vec::new() };
+        let Some((before, after)) = &uncommitted.shown else { return Vec::new() };
+        let names: BTreeSet<_> =
+            uncommitted.edits.iter().filter_map(Edit::redefined_name).collect();
+        let removal = |name: &str| {
+            let (old, new) = (before.meaning(name), after.meaning(name));
+            (old != Meaning::Nothing && old != new).then(|| Removal {
+                name: name.into(),
+                is_view: matches!(old, Meaning::View(_)),
+                is_replaced: new != Meaning::Nothing,
+            })
+        };
+        names.into_iter().filter_map(removal).collect()
+    }
+
+    /// What it changes of users and rights, in order.
+    pub fn user_changes(&self) -> Vec<UserChange> {
+        let change = |edit: &Edit| if let Edit::Users(it) = edit { Some(it.clone()) } else { None };
+        self.1
+            .as_ref()
+            .map_or_else(Vec::new, |it| it.lock().edits.iter().filter_map(change).collect())
     }
 
     /// The last that the transaction gives to `user`.

@@ -22,10 +22,9 @@ impl Session {
             }
         });
         let surveyed = surveying.await?;
-        let by = self.identity.name.clone();
         let defining = async move {
             match statement.syntax()? {
-                Parsed::Statement(change) => change_table(&tables, &change, &by).await,
+                Parsed::Statement(change) => change_table(&tables, &change).await,
                 _ => tables.create_external(surveyed).await.map(|()| "CREATE TABLE"),
             }
         };
@@ -50,11 +49,7 @@ impl Session {
     }
 }
 
-async fn change_table(
-    tables: &Tables,
-    statement: &ast::Statement,
-    by: &str,
-) -> Result<&'static str> {
+async fn change_table(tables: &Tables, statement: &ast::Statement) -> Result<&'static str> {
     match statement {
         ast::Statement::CreateIndex(index) => tables.check_index(index).map(|()| "CREATE INDEX"),
         ast::Statement::Drop { names, if_exists, cascade, restrict, .. } => {
@@ -66,7 +61,6 @@ async fn change_table(
             if !views.is_empty() {
                 catalog.drop_views(&views, true)?;
             }
-            tracing::info!(by, tables = existing.join(", "), views = views.join(", "), "dropped");
             Ok("DROP TABLE")
         }
         ast::Statement::AlterTable(alter) => tables.alter(alter).await.map(|()| "ALTER TABLE"),

@@ -9,6 +9,7 @@
 
 mod commit;
 mod drivers;
+mod log;
 mod modes;
 mod remaking;
 mod snapshot;

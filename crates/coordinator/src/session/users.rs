@@ -198,17 +198,21 @@ fn check_setting(name: &str, value: Option<&str>) -> Result<()> {
     }
 }
 
+pub(super) fn tag_of(change: &UserChange) -> &'static str {
+    match change {
+        UserChange::Create { .. } => "CREATE ROLE",
+        UserChange::Alter { .. } | UserChange::Set { .. } | UserChange::EndToken { .. } => {
+            "ALTER ROLE"
+        }
+        UserChange::Drop { .. } => "DROP ROLE",
+        UserChange::Grant { .. } => "GRANT",
+        UserChange::Revoke { .. } => "REVOKE",
+    }
+}
+
 impl UserCommand {
     pub fn tag(&self) -> &'static str {
-        match self.change {
-            UserChange::Create { .. } => "CREATE ROLE",
-            UserChange::Alter { .. } | UserChange::Set { .. } | UserChange::EndToken { .. } => {
-                "ALTER ROLE"
-            }
-            UserChange::Drop { .. } => "DROP ROLE",
-            UserChange::Grant { .. } => "GRANT",
-            UserChange::Revoke { .. } => "REVOKE",
-        }
+        tag_of(&self.change)
     }
 
     pub fn only_sets_password_of(&self, user: &str) -> bool {
@@ -221,30 +225,14 @@ impl Session {
     /// Is not interrupted, so that an error always means that nothing changed.
     pub(super) async fn change_users(&self, command: UserCommand) -> Result<&'static str> {
         let (catalog, tag) = (self.tables().catalog().clone(), command.tag());
-        let (UserCommand { mut change, of_all_tables }, by) = (command, self.identity.name.clone());
+        let UserCommand { mut change, of_all_tables } = command;
         let changing = self.engine.threads.finish(async move {
-            let mut on = None;
-            let whom = match &mut change {
-                UserChange::Grant { what, to: users }
-                | UserChange::Revoke { what, from: users } => {
-                    if of_all_tables {
-                        *what = Readable::Relations(catalog.grantable()?);
-                    }
-                    on = Some(match what {
-                        Readable::Relations(names) => names.join(", "),
-                        Readable::Everything => "ALL".to_owned(),
-                    });
-                    users.join(", ")
-                }
-                UserChange::Create { name, .. }
-                | UserChange::Alter { name, .. }
-                | UserChange::EndToken { name, .. } => name.clone(),
-                UserChange::Set { user, .. } => user.clone().unwrap_or("ALL".into()),
-                UserChange::Drop { names, .. } => names.join(", "),
-            };
-            catalog.change_users(&change)?;
-            tracing::info!(by, statement = tag, users = whom, on, "users changed");
-            Ok(tag)
+            if let UserChange::Grant { what, .. } | UserChange::Revoke { what, .. } = &mut change
+                && of_all_tables
+            {
+                *what = Readable::Relations(catalog.grantable()?);
+            }
+            catalog.change_users(&change).map(|()| tag)
         });
         changing.await
     }

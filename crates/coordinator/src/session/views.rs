@@ -277,16 +277,14 @@ impl Session {
         if_exists: bool,
         dependents: Dependents,
     ) -> Result<&'static str> {
-        let (catalog, by) = (self.tables().catalog().clone(), self.identity.name.clone());
+        let catalog = self.tables().catalog().clone();
         let dropping = self.engine.threads.finish(async move {
             catalog.refresh()?;
             let views = catalog.views()?;
             let existing: Vec<_> =
                 names.iter().filter(|it| views.contains_key(*it)).cloned().collect();
             let dependents = dependents.to_drop(&existing, &catalog)?;
-            catalog.drop_views(&[names, dependents.clone()].concat(), if_exists)?;
-            tracing::info!(by, views = [existing, dependents].concat().join(", "), "dropped");
-            Ok(())
+            catalog.drop_views(&[names, dependents].concat(), if_exists)
         });
         dropping.await.map(|()| "DROP VIEW")
     }
