@@ -222,3 +222,8 @@ def test_sql21_an_array_in_brackets_is_still_of_text(agree, test):
 
 def test_sql26_a_quoted_array_in_brackets_takes_the_columns_type(agree):
     agree("""SELECT c = ANY (('{"b   "}')), c <> ALL ((('{"b "}'))) FROM codes ORDER BY c""")
+
+
+@pytest.mark.parametrize("test", ["= ANY", "<> ALL", "< SOME"])
+def test_sql27_a_subquery_in_many_brackets_is_no_array(agree, test):
+    agree(f"SELECT id {test} ((((SELECT id FROM u)))) FROM t ORDER BY id")

@@ -91,7 +91,10 @@ pub fn expand(expr: &mut Expr) -> Result<()> {
         }
         Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } => {
             while let Expr::Nested(inner) = &mut **right
-                && matches!(**inner, Expr::Nested(_) | Expr::Array(_) | Expr::Value(_))
+                && matches!(
+                    **inner,
+                    Expr::Nested(_) | Expr::Array(_) | Expr::Value(_) | Expr::Subquery(_)
+                )
             {
                 **right = take(inner);
             }
