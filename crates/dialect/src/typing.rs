@@ -51,8 +51,9 @@ pub use self::idle_casts::without_idle_casts;
 pub use self::implicit::is_quoted;
 pub use self::keys::{field_has_spellings, type_has_spellings};
 pub use self::numbers::is_integer_series;
-pub use self::order::tests_series;
-pub use self::order::{keep as keep_order, keep_past_mark as keep_order_past_mark};
+pub use self::order::{
+    keep as keep_order, keep_past_mark as keep_order_past_mark, limits_tested_series,
+};
 pub use self::parameters::ParameterTypes;
 use self::shown::ShownColumns;
 pub use self::text::{with_own_spaces, with_spaces};

@@ -9,7 +9,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, Limit, LogicalPlan, Sort, Un
 use super::{Deferral, Deferred, Place};
 use crate::algebra::{columns, contains, filter, inline, named, project, refresh, take};
 use crate::functions::Attempt;
-use crate::typing::tests_series;
+use crate::typing::limits_tested_series;
 
 impl Deferral {
     /// The input of a node that may choose among its rows. The choice depends on all of them, so the
@@ -56,7 +56,7 @@ impl Deferral {
         if !place.is_hidden {
             below.needed.extend(keys.flat_map(Expr::column_refs).cloned());
         }
-        let raises = node.fetch.is_some() && (place.is_hidden || tests_series(&node.input));
+        let raises = place.is_hidden && node.fetch.is_some() || limits_tested_series(&node)?;
         let input = self.candidates(node.input, below, raises)?;
         let checks = unseen.into_iter().map(|key| Ok(input.read(key)?.is_null().is_not_null()));
         let checks = checks.collect::<Result<_>>()?;

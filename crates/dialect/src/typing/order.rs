@@ -23,8 +23,8 @@ use pivotwell_visit::{PlanWalks, TreeNode};
 
 use super::has_order;
 use crate::algebra::{
-    any_node, columns, contains, extend, map_exprs, map_inputs, mentions, named, project, refresh,
-    take, union, values,
+    any_node, columns, contains, extend, inline, map_exprs, map_inputs, mentions, named, project,
+    refresh, take, union, values,
 };
 use crate::barrier::hidden_view;
 use crate::effects::is_fallible;
@@ -649,19 +649,41 @@ fn series_of(scan: &TableScan) -> Option<Series> {
 
 /// Whether `rows` only filters and projects a series, by a condition that can fail. PostgreSQL tests its
 /// items in turn, and so none after those that a limit takes.
-pub fn tests_series(mut rows: &LogicalPlan) -> bool {
-    let mut can_fail = false;
+fn tests_series(mut rows: &LogicalPlan) -> bool {
+    let (mut is_filtered, mut can_fail) = (false, false);
     loop {
         match rows {
             _ if mentions(rows, |it| is_subquery(it) || is_outer(it)) => return false,
             _ if computed_once(rows).or(hidden_view(rows)).is_some() => return false,
             LogicalPlan::TableScan(scan) => return can_fail && series_of(scan).is_some(),
-            LogicalPlan::Filter(test) => can_fail |= is_fallible(&test.predicate, rows.schema()),
+            LogicalPlan::Filter(_) => is_filtered = true,
             LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => {}
             _ => return false,
         }
-        rows = rows.inputs()[0];
+        let input = rows.inputs()[0];
+        can_fail |=
+            is_filtered && rows.expressions().iter().any(|it| is_fallible(it, input.schema()));
+        rows = input;
     }
+}
+
+/// Whether `sort` takes the first rows of such a series, in the series' own order.
+pub fn limits_tested_series(sort: &Sort) -> Result<bool> {
+    let ([key], true) = (&sort.expr[..], sort.fetch.is_some() && tests_series(&sort.input)) else {
+        return Ok(false);
+    };
+    let (mut rows, mut value) = (&*sort.input, key.expr.clone());
+    while let [input] = rows.inputs()[..] {
+        let own = if let LogicalPlan::Projection(it) = rows {
+            it.expr.clone()
+        } else {
+            columns(input.schema())
+        };
+        (value, rows) = (inline(value, rows.schema(), &own)?, input);
+    }
+    let item = if let Expr::TryCast(narrow) = &value { &narrow.expr } else { &value };
+    Ok(item.try_as_col().is_some()
+        && matches!(rows, LogicalPlan::TableScan(it) if series_of(it).is_some_and(|it| it.ascends == key.asc)))
 }
 
 const KEY: &str = "__order";
