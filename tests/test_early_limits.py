@@ -3,10 +3,9 @@
 import psycopg
 import pytest
 
-from tests.bugs import known_issue
-from tests.bugs.test_sql import agree, cases, ours, referee, servers
+from tests.bugs.test_sql import agree, both_refuse, cases, ours, referee, servers
 
-__all__ = ["agree", "ours", "referee", "servers"]
+__all__ = ["agree", "both_refuse", "ours", "referee", "servers"]
 
 #: Each has 1, 2 and 3 first, and a 9 later.
 SOURCES = [
@@ -53,13 +52,29 @@ def test_a_longer_series_ends_at_its_limit(agree):
     agree("SELECT g FROM generate_series(1, 900000) g WHERE 10 / (800000 - g) >= 0 LIMIT 3")
 
 
-@known_issue(
-    "under a LIMIT, a condition can meet the later slices of a long series",
-    strict=False,
-    fails_with="AssertionError.*22012",
-)
 def test_a33_a_limit_is_not_failed_by_a_later_slice(agree):
     agree("SELECT g FROM generate_series(1, 900000) g WHERE 10 / (g < 100000)::int > 0 LIMIT 3")
+
+
+@cases(
+    next_row="SELECT g FROM generate_series(1, 900000) g WHERE 10 / (g < 4)::int > 0 LIMIT 3",
+    short="SELECT g FROM generate_series(1, 20) g WHERE 10 / (5 - g) > 0 LIMIT 2 OFFSET 2",
+    falling="SELECT g FROM generate_series(20, 1, -1) g WHERE 100 / (g - 5) > 0 LIMIT 3",
+    derived="""SELECT * FROM (SELECT 10 / (5 - g) AS q FROM generate_series(1, 20) g) s
+        WHERE q > 2 LIMIT 2""",
+)
+def test_a33_nor_by_any_later_item(agree, sql):
+    agree(sql)
+
+
+@cases(
+    taken="LIMIT 5",
+    skipped="LIMIT 1 OFFSET 5",
+    sorted="ORDER BY g % 7 LIMIT 1",
+    reversed="ORDER BY g DESC LIMIT 1",
+)
+def test_an_item_that_a_limit_needs_still_fails(both_refuse, sql):
+    both_refuse(f"SELECT g FROM generate_series(1, 20) g WHERE 10 / (5 - g) > -99 {sql}")
 
 
 ENDLESS = "WITH RECURSIVE r(n) AS (SELECT id FROM u WHERE id = 1 UNION ALL SELECT n + 1 FROM r)"

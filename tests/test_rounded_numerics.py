@@ -8,6 +8,7 @@ import pytest
 
 from harness import flight
 from harness.cluster import Cluster
+from tests.bugs import known_issue
 
 LONG = "0.1234567890123456789012345"
 TABLES = f"""
@@ -140,6 +141,12 @@ def test_q62_a_computed_numeric_has_20_decimals(take, cluster, sql):
     table = take(sql)
     assert set(table[0].to_pylist()) == wanted
     assert not any(b"pivotwell" in key for key in table.schema.field(0).metadata or {})
+
+
+@known_issue("a share beside a stored numeric is refused", fails_with="would be rounded")
+def test_n43_a_computed_value_is_rounded_beside_a_stored_one(take):
+    table = take(f"SELECT coalesce({SHARE}, price) AS x FROM t")
+    assert table[0].to_pylist() == [Decimal("0.18035714285714285714")]
 
 
 def test_q62_the_hints_ways_keep_every_digit(take):

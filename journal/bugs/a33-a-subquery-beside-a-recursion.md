@@ -19,3 +19,11 @@ But the new sort had made three kinds of query fail or hang:
 - A condition meets every row of a series of 100,000 to a million, under any `LIMIT`. **This is left:** without the sort, the rows came from any slice. Since [n7](n7-the-order-of-a-long-series.md) each slice ends at the limit, but a later one can still fail first.
 
 `tests/test_early_limits.py` has all three. An endless recursion on workers under a window still does not end, as before, nor did one that was left-joined to a table of 200,000 rows within four seconds.
+
+**Fix, of the condition.** Over a series, a condition that can fail now keeps a failing row [with its error](../deferred-errors.md), and only the rows that the limit takes or skips raise it. That is the mechanism of a limit in a hiding view.
+It also mends short series, where the next item of the same batch failed. To run such a series as one slice was considered, and would not have.
+The first build spared errors under any `ORDER BY`, where PostgreSQL raises them. Now the order must be the series' own.
+
+**Cost.** Such a query sorts the rows that it takes once more. Under `LIMIT 0` the first row is still tested.
+
+**Tests.** `test_a33_…` in `tests/test_early_limits.py`. Nobody but its fixer has tried to break it yet.

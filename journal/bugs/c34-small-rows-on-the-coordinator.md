@@ -11,4 +11,7 @@ again with smaller batches, as a worker does.
 
 **Cost.** None. Full batches of values of over 8 KiB still fail there.
 
-**What is left** is shown by `test_c34_…` in `tests/bugs/test_open_limits.py`, which is expected to fail.
+**Fix, of the rest.** A node that calls a function whose result can outgrow its row gets 16 rows at a time, which fit a batch even if each is the largest.
+To start again as a worker does was not built: rows may have been sent by then. **Cost.** Such nodes work in small batches on the coordinator, also for short values.
+
+**Tests.** `test_c34_…` in `tests/bugs/test_open_limits.py` and `test_long_series.py`. Nobody but its fixer has tried to break it yet.

@@ -26,3 +26,6 @@ and the others do not, so only a client that returns it is refused now. The test
 **Tests.** `test_n43_…` in `tests/lake/` and `tests/bugs/test_harmless_input.py`. The one that reads past a title is expected to fail.
 
 **Second try.** It held. The header `id,,` above full rows is refused as a title.
+
+**The `coalesce`, looked at again.** It is refused only if `price` is a plain `numeric`. The plan could round the computed branch alone. But it would then round before a `DISTINCT` or a sort, and a tiny
+quotient, which is refused today, would become 0 in silence. So it was not built. `round(…, 20)` mends a query, as the error says. `test_n43_…` in `tests/test_rounded_numerics.py` is expected to fail.

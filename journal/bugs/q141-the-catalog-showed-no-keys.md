@@ -29,3 +29,14 @@ A vector that reaches the client through a `*`, a renamed column or a `UNION` is
 The four missing pieces of the catalog are still clear errors.
 
 **Second try,** by an independent test of this fix. It held, but a vector still prints as an array from a scalar subquery, or when it is renamed and cast to text.
+
+**Fix, at the root.** A vector was known by its *name* in the text, and by a second search in the plan, so each new way to it was a new bug. It also counted from 1 under a column list, or through `generate_subscripts` in `FROM`.
+Now the binder marks the columns of `pg_index`, and the mark follows them as that of a bit string does (`bind/vectors.rs`). Both searches are deleted.
+The first build numbered JDBC's key columns from 0, since `_pg_expandarray` was made of `generate_subscripts`. The test through JDBC found that.
+
+The four queries that failed are answered too. `generate_subscripts` in `FROM` had sent a query of the catalog to the workers, which lack its functions. The view, the function and `tableoid` were missing.
+
+**Cost.** None was timed: it is one more look at each node that is bound. **Not built:** `xmin`, since a tool would take a constant one to mean that nothing has changed.
+A vector that is cast to `int2[]` reaches the client without the `[0:1]=` before its items.
+
+**Tests.** `test_q141_…` in `tests/clients/test_key_queries.py`. Nobody but its fixer has tried to break it yet.

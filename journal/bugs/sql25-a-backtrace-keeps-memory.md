@@ -4,6 +4,10 @@
 
 **How it showed.** After [sql24](sql24-a-sum-of-nulls.md)'s panic, workers of 192 MiB kept 45 MiB more, and 6 of 8 spilling queries failed with 53200. Without backtraces none did.
 
-**Cause,** probably. The symbols that are loaded to print a backtrace stay.
+**Cause.** The standard library keeps the symbols that it loads to print a backtrace, and has no call that frees them.
 
-**Open.** No fix has been tried. It has no test, since the only statement that was known to panic is now answered.
+**Fix.** With that variable set, the hook prints the backtrace through the `backtrace` crate, and clears its cache. To print none would have taken away what the operator asked for.
+
+**Cost.** One more dependency, and each panic loads the symbols anew.
+
+**Test.** `sql25_…` in `crates/containment/src/tests.rs`, since no statement is known to panic. Nobody but its fixer has tried to break it yet.

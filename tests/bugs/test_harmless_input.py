@@ -42,7 +42,6 @@ def test_n43_a_csv_file_may_have_a_title(cluster, tmp_path):
     assert run(cluster, "SELECT id, kg FROM t") == [(1, 5)]
 
 
-@known_issue("many LATERAL lookups with LIMIT make too large a plan", fails_with="54001")
 def test_n26_a_query_may_have_ten_lateral_lookups(cluster):
     run(cluster, "CREATE TABLE t AS SELECT n, n % 2 AS k FROM generate_series(1, 4) g(n)")
     lookup = "SELECT n FROM t WHERE k = o.k AND n <= o.n ORDER BY n DESC LIMIT 1"

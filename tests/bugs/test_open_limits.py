@@ -179,7 +179,6 @@ def test_gap8_a_pipeline_of_one_insert_is_one_write(cluster):
     assert writes == 1
 
 
-@known_issue("a query of no table fails for a full batch of long values", fails_with="53200")
 def test_c34_the_coordinator_computes_a_batch_of_long_rows(cluster):
     sql = "SELECT sum(length(repeat(md5(i::text), 500))) FROM unnest(range(20000)) u(i)"
     assert run(cluster, sql) == [(20_000 * 16_000,)]
@@ -243,7 +242,8 @@ def test_n13_the_log_says_who_dropped_or_granted_what(tmp_path):
         lines = [
             'by="root" statement="GRANT" users="ada" on="rates"',
             'dropped by="root" views="high"',
-            'dropped by="root" tables="rates" views="low"',
+            'dropped by="root" tables="rates"',
+            'dropped by="root" views="low"',
         ]
         for line in lines:
             wait_until(lambda line=line: line in cluster.log_of(cluster.coordinator), line)

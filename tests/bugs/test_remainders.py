@@ -202,10 +202,6 @@ def test_q138_a_rare_form_is_answered(agree, sql):
     agree(sql)
 
 
-@known_issue(
-    "a long series fails with 53200 if it is computed, numbered, of times or beside a column",
-    fails_with="assert '53200' ==",
-)
 @cases(
     computed="generate_series(1, (SELECT max(n) * 1000000 FROM generate_series(1, 3) n))",
     numbered="generate_series(1, 3000000) WITH ORDINALITY",

@@ -75,7 +75,8 @@ def test_q141_a_vector_is_printed_with_spaces(agree, sql):
         array_positions(k, 2::int2) FROM {RENAMED}""",
     listed=f"SELECT n, k[n] FROM {RENAMED}, generate_subscripts(k, 1) n ORDER BY 1",
     numbered=f"SELECT u.* FROM {RENAMED}, unnest(k) WITH ORDINALITY u ORDER BY 2",
-    appended=f"SELECT (k::int2[] || 9::int2)[0], (array_remove(k::int2[], 3::int2))[0] FROM {RENAMED}",
+    appended=f"""SELECT (k::int2[] || 9::int2)[0], (array_remove(k::int2[], 3::int2))[0]
+        FROM {RENAMED}""",
     nested=f"SELECT array_upper(ARRAY[array_upper(k, 1)], 1) FROM {RENAMED}",
 )
 def test_q141_a_vector_counts_from_zero_under_any_name(agree, sql):
@@ -96,7 +97,8 @@ def test_q141_a_key_has_the_name_that_it_was_given(agree):
     system_column="SELECT tableoid FROM pg_constraint WHERE contype = 'f'",
     table_oid="""SELECT tableoid::regclass::text, c.tableoid = 'pg_class'::regclass
         FROM pg_class c WHERE relname = 'keyed'""",
-    padded_oid="SELECT a.tableoid, b.tableoid IS NULL FROM pg_am a RIGHT JOIN pg_am b ON false LIMIT 1",
+    padded_oid="""SELECT a.tableoid, b.tableoid IS NULL
+        FROM pg_am a RIGHT JOIN pg_am b ON false LIMIT 1""",
     starred="SELECT count(*) FROM (SELECT a.*, a.tableoid FROM pg_am a) s WHERE tableoid = 0",
     properties=f"""SELECT n, p, pg_index_column_has_property(indexrelid, n, p)
         FROM generate_series(0, 3) n, unnest(ARRAY['desc', 'nulls_first', 'nulls_last', 'orderable',
