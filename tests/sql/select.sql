@@ -62,6 +62,6 @@ SELECT -v AS v FROM a ORDER BY v + 1, id LIMIT 3;
 SELECT * FROM (VALUES (1.0 / 3, 1.555::numeric(3, 1)), (0.1::double precision, 2.25)) t;
 SELECT * FROM generate_series(timestamp '2024-01-01', timestamp '2024-01-03', interval '1 day') g(d);
 -- error: 53200
-SELECT count(*) FROM generate_series(date '2000-01-01', date '2200-01-01', interval '1 second');
+SELECT count(*) FROM generate_series(date '2000-01-01', date '2200-01-01', interval '1 microsecond');
 -- Whichever rows the limit picks, the subquery is evaluated for those.
 SELECT count((SELECT max(b.id) FROM b WHERE b.id + 9 > few.id)) FROM (SELECT id FROM a LIMIT 3) few;
