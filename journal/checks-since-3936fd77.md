@@ -118,6 +118,10 @@ The reader had written none of these changes.
 | `test_lost_journal.py` | No. It cut no journal in the middle. | A new test cuts at a client's checkpoint. That client must get the whole answer, and a later one 40001. |
 | s50's warning | No. It had no test. | It has one, for the state in which it is still given. |
 | p26's home of a catalog | No. Two last assertions passed whether or not it was noted. | One needs a start with one of two workers, and the other a backup that an unproven standby is refused. |
+| `test_remainders.py`, `test_flight_reconnections.py`, `test_untyped_values.py`, `test_key_queries.py`, `test_history_of_writes.py`, `test_early_limits.py`, `test_long_lists.py`, the expressions' excuses | Stricter. The lines that went were marks of expected failures, excuses, and code that moved to `harness/`. | |
+| `test_non_interference.py` | Yes. The old views allow the same classes of error. Only the new ones, over NaN and infinity, may also give 0A000. | |
+| `test_catalog_quorum.py` | Yes, for the new rules: three drain of five, not of four, since a quorum no longer shrinks to one, and a recovery hears every replica. | |
+| `test_many_workers.py`, `harness/proxy.py`, the simulator's `node.rs` | Yes. No assertion changed. The first stops all six workers at one moment, and the last adds stalls. | |
 
 If there is one history and the last recovery gives no proof, the simulation now demands that the catalog has every confirmed change. It excuses the missing proof only if a replica of the final set is away,
 or if the rest of the history was forced and may be a trial's. That excuse is wider than before in one case, which is [ops41](bugs/ops41-a-rehearsed-recovery-replaces-the-catalog.md)'s cost:
