@@ -80,8 +80,8 @@ pub use self::numeric::{
     ADD, DIVIDE, MAGNITUDE, MULTIPLY, NEGATE, REMAINDER, SUBTRACT, lost_float, numbers,
 };
 pub use self::order::{
-    KEYED, KEYED_CHARACTERS, OF_KEYED, ORDER_KEY, is_equal_by_key, is_ordered_by_key, is_padded,
-    key_of, keyed, of_keyed,
+    KEYED, KEYED_CHARACTERS, OF_KEYED, ORDER_KEY, for_sorting, is_equal_by_key, is_ordered_by_key,
+    is_padded, key_of, keyed, of_keyed,
 };
 pub use self::padded::{IN_ROW, TO_CHARACTER, TO_VARYING, TRIM_ITEMS, WITH_SPACES, padded_width};
 pub use self::pattern::{LIKE_PATTERN, SIMILAR_PATTERN};
