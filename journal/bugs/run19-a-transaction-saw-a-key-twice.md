@@ -11,7 +11,8 @@ Of a million rows, 15,541 came twice and as many never. Such a transaction canno
 
 **Not chosen.** To hide the keys from the binder too. A `GROUP BY` of the key would then fail whenever another wrote. It groups by the other columns as well, so it needs no uniqueness.
 
-**Test.** `test_run19_…` in `tests/bugs/test_long_answers.py`.
+**Test.** `test_run19_…` in `tests/bugs/test_long_answers.py`. At first it failed about one run in ten, by its own mistake.
+If a copy outlived the restarts, the answer was whole and right, and the connection's end then sent `COMMIT`, which rightly fails on the keys. It now rolls back.
 
 **Cost.** In such a transaction, such a limit's rows are copied to a second worker, and the loss of both copies is 40001. Not timed.
 

@@ -148,3 +148,4 @@ def test_run19_a_limit_by_a_key_that_a_transaction_sees_twice_is_one_choice(tmp_
                     assert len(set(seen)) == len(seen)
                 else:
                     assert (len(set(seen)), len(seen)) == (rows, rows)
+                own.rollback()
