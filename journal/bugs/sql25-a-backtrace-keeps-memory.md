@@ -10,4 +10,5 @@
 
 **Cost.** One more dependency, and each panic loads the symbols anew.
 
-**Test.** `sql25_…` in `crates/containment/src/tests.rs`, since no statement is known to panic. Nobody but its fixer has tried to break it yet.
+**Test.** `sql25_…` in `crates/containment/src/tests.rs`, since no statement is known to panic.
+A second reader found that it would have passed without the cache being cleared, since it looked only at what the sandbox is charged. It now counts all that the thread keeps.

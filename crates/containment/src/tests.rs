@@ -165,9 +165,15 @@ fn c18_a_static_that_a_refusal_has_poisoned_is_not_the_next_users_fault() {
 fn sql25_a_backtrace_keeps_no_memory() {
     const IS_CHILD: &str = "PIVOTWELL_TEST_BACKTRACE";
     if std::env::var_os(IS_CHILD).is_some() {
-        let sandbox = Sandbox::new(None);
+        use tikv_jemalloc_ctl::thread::{allocatedp, deallocatedp};
+        let (allocated, freed) = (allocatedp::read().unwrap(), deallocatedp::read().unwrap());
+        let in_use = || allocated.get() as i64 - freed.get() as i64;
+        let (sandbox, before) = (Sandbox::new(None), in_use());
         assert!(sandbox.enter::<()>(|| panic!("on purpose")).is_err());
-        return assert!(sandbox.held() < MIB / 8, "{} bytes are held", sandbox.held());
+        let kept = in_use() - before;
+        assert!(kept < MIB as i64 / 8, "{kept} bytes are kept");
+        assert!(sandbox.held() < MIB / 8, "{} bytes are held", sandbox.held());
+        return;
     }
     let child = std::process::Command::new(std::env::current_exe().unwrap())
         .args(["sql25_", "--nocapture"])
@@ -176,5 +182,5 @@ fn sql25_a_backtrace_keeps_no_memory() {
         .unwrap();
     let log = String::from_utf8_lossy(&child.stderr);
     assert!(child.status.success(), "{log}");
-    assert!(log.contains("on purpose") && log.contains("::enter"), "{log}");
+    assert!(log.contains("on purpose") && log.contains("std::panicking::"), "{log}");
 }
