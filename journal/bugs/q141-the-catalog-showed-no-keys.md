@@ -39,4 +39,13 @@ The four queries that failed are answered too. `generate_subscripts` in `FROM` h
 **Cost.** None was timed: it is one more look at each node that is bound. **Not built:** `xmin`, since a tool would take a constant one to mean that nothing has changed.
 A vector that is cast to `int2[]` reaches the client without the `[0:1]=` before its items.
 
-**Tests.** `test_q141_…` in `tests/clients/test_key_queries.py`. Nobody but its fixer has tried to break it yet.
+**Tests.** `test_q141_…` in `tests/clients/test_key_queries.py`.
+
+**Second try,** with 100 statements that a tester had written, beside PostgreSQL. The fix had made a wrong answer: `CASE`, `coalesce` and their like took the mark of any operand,
+so `(coalesce(ARRAY[7, 8], indkey::int2[]))[1]` was 8. A `UNION` took that of one side. And an empty array that was made of a vector had the bounds `[0:-1]`.
+`CREATE TABLE AS` stored a vector as an array, whose subscripts were then off by one. It stores the text again.
+
+**Fix.** A choice or a union keeps the mark only if all its lists that have items share it. Otherwise its subscripts and bounds are refused with 0A000, and all else is answered.
+The right answer would need a lower bound in each value, which no array has here.
+
+**Left.** Such an array equals a plain one of the same items, where PostgreSQL also compares the bounds.

@@ -61,6 +61,7 @@ def test_an_index_is_read_as_in_postgresql(agree, sql):
     as_array=f"SELECT k::int2[], k::int2[]::text, k[0:1]::text FROM {RENAMED}",
     beside_a_table=f"SELECT k, k::text FROM {RENAMED}, t WHERE id = 1",
     namesake=f"SELECT indkey, indkey[1] FROM (SELECT ARRAY[7, 8] AS indkey FROM {PRIMARY}) s",
+    table=f"CREATE TABLE q141_kept AS SELECT * FROM {RENAMED}; SELECT k FROM q141_kept",
     view=f"CREATE VIEW q141 AS SELECT * FROM {RENAMED}; SELECT k, k::text FROM q141",
 )
 def test_q141_a_vector_is_printed_with_spaces(agree, sql):
@@ -81,6 +82,35 @@ def test_q141_a_vector_is_printed_with_spaces(agree, sql):
 )
 def test_q141_a_vector_counts_from_zero_under_any_name(agree, sql):
     agree(sql)
+
+
+BOTH = f"(SELECT indkey::int2[], ARRAY[7, 8]::int2[] FROM {PRIMARY}) s (k, plain)"
+
+
+@cases(
+    empty=f"SELECT (coalesce(k, '{{}}'))[0], (coalesce(k, ARRAY[]::int2[]))[0] FROM {BOTH}",
+    null=f"SELECT (CASE WHEN true THEN k ELSE NULL::int2[] END)[0] FROM {BOTH}",
+    compared=f"SELECT (nullif(plain, k))[1], (CASE k WHEN k THEN plain END)[1] FROM {BOTH}",
+    searched=f"SELECT 7 = ANY (coalesce(plain, k)), coalesce(plain, k)::text FROM {BOTH}",
+    listed=f"""SELECT unnest(k) FROM (SELECT k FROM {BOTH} UNION ALL SELECT plain FROM {BOTH}) u
+        ORDER BY 1""",
+    emptied=f"""SELECT array_remove(indoption::int2[], 0::int2)::text,
+        array_dims(array_remove(indoption::int2[], 0::int2)) FROM {PRIMARY}""",
+)
+def test_q141_an_array_beside_a_vector_keeps_its_bounds(agree, sql):
+    agree(sql)
+
+
+@cases(
+    first=f"SELECT (coalesce(plain, k))[1] FROM {BOTH}",
+    quoted=f"SELECT (coalesce('{{7,8}}', k))[1] FROM {BOTH}",
+    case=f"SELECT array_lower(CASE WHEN k IS NULL THEN k ELSE plain END, 1) FROM {BOTH}",
+    default=f"SELECT (lag(k, 1, plain) OVER ())[1] FROM {BOTH}",
+    united=f"SELECT max(k[1]) FROM (SELECT k FROM {BOTH} UNION ALL SELECT plain FROM {BOTH}) u",
+    second=f"SELECT sum(k[1]) FROM (SELECT plain FROM {BOTH} UNION SELECT k FROM {BOTH}) u (k)",
+)
+def test_q141_no_subscript_is_off_by_one_where_they_mix(agree, sql):
+    agree(sql, or_refused=("0A000",))
 
 
 def test_q141_a_key_has_the_name_that_it_was_given(agree):

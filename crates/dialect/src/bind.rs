@@ -288,7 +288,10 @@ fn set_operation(
     }
     let union = match op {
         SetOperator::Union if by_name => LogicalPlanBuilder::from(left).union_by_name(right)?,
-        SetOperator::Union => LogicalPlanBuilder::from(left).union(right)?,
+        SetOperator::Union => {
+            let [left, right] = vectors::with_common_marks([left, right])?;
+            LogicalPlanBuilder::from(left).union(right)?
+        }
         SetOperator::Intersect if !by_name => {
             return LogicalPlanBuilder::intersect(left, right, keeps_copies);
         }

@@ -5,17 +5,20 @@
 
 use std::mem::take;
 
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ExprSchema, Result};
+use datafusion::functions::core::expr_fn::nullif;
 use datafusion::functions_nested::expr_fn::cardinality;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit,
+    Case, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit,
 };
+use pivotwell_protocol::Error;
 use pivotwell_visit::TreeNode;
 
 use super::kinds::name_of;
 use crate::algebra::{named, project};
+use crate::error::raise;
 use crate::functions::{
     CONCATENATION, EACH_MINUS_ONE, FROM_ZERO, FromZero, ITEM, JOIN, NAMED_CAST, SLICE, SUBSCRIPTS,
     TEXT, UNTYPED, item_type,
@@ -35,6 +38,29 @@ pub fn print_vectors(query: LogicalPlan, wanted: impl Fn(usize) -> bool) -> Resu
     project(query, items.collect())
 }
 
+/// Gives each column of a union's two `sides` the mark that suits the lists of both.
+pub(super) fn with_common_marks(sides: [LogicalPlan; 2]) -> Result<[LogicalPlan; 2]> {
+    let [left, right] = sides.each_ref().map(|it| it.schema().fields());
+    let new_mark = |(left, right): (&FieldRef, &FieldRef)| {
+        item_type(left.data_type()).and(item_type(right.data_type()))?;
+        let [left, right] = [left, right].map(|it| FromZero::of(it));
+        FromZero::common(left, right).filter(|_| left != right)
+    };
+    let marks: Vec<_> = left.iter().zip(right).map(new_mark).collect();
+    if marks.iter().all(Option::is_none) {
+        return Ok(sides);
+    }
+    let [left, right] = sides.map(|side| {
+        let items =
+            side.schema().columns().into_iter().zip(&marks).map(|(column, mark)| match mark {
+                Some(mark) => named(mark.mark(column.clone().into()), &column),
+                None => column.into(),
+            });
+        project(side, items.collect())
+    });
+    Ok([left?, right?])
+}
+
 fn mark_of(value: &Expr, row: &DFSchema) -> Option<FromZero> {
     match value {
         Expr::Column(column) => FromZero::of(row.field_from_column(column).ok()?),
@@ -49,13 +75,22 @@ fn mark_of(value: &Expr, row: &DFSchema) -> Option<FromZero> {
 pub(super) fn printed(value: Expr, row: &DFSchema) -> Expr {
     match mark_of(&value, row) {
         Some(FromZero::Vector) => JOIN.call(vec![value, lit(" ")]),
-        Some(FromZero::Array) => joined([bounds(value.clone()), lit("="), cast(value, TEXT)]),
-        None => value,
+        Some(FromZero::Array) => {
+            let (bounds, items) = (bounds(value.clone()), cast(value, TEXT));
+            let whole = joined([bounds.clone(), lit("="), items.clone()]);
+            Expr::Case(Case::new(
+                None,
+                vec![(bounds.is_null().into(), items.into())],
+                Some(whole.into()),
+            ))
+        }
+        Some(FromZero::Sometimes) | None => value,
     }
 }
 
+/// NULL for an empty list.
 fn bounds(list: Expr) -> Expr {
-    let last = cast(cardinality(list), DataType::Int32) - lit(1);
+    let last = nullif(cast(cardinality(list), DataType::Int32), lit(0)) - lit(1);
     joined([lit("[0:"), cast(last, TEXT), lit("]")])
 }
 
@@ -85,8 +120,11 @@ pub(super) fn apply(mut expr: Expr, row: &DFSchema) -> Result<Expr> {
         return Ok(expr.map_children(|it| Ok(Transformed::yes(printed(it, row))))?.data);
     }
     let is_list = |it: &Expr| it.get_type(row).is_ok_and(|own| item_type(&own).is_some());
+    let as_array = |mark| FromZero::common(Some(mark), Some(FromZero::Array));
+    let is_choice = CHOICES.contains(&name_of(&expr));
     let result = match &mut expr {
         Expr::ScalarFunction(call) if call.func == *ITEM || call.func == *SLICE => {
+            check_first_subscript(mark)?;
             call.args[1..].iter_mut().for_each(count_from_one);
             None
         }
@@ -97,12 +135,21 @@ pub(super) fn apply(mut expr: Expr, row: &DFSchema) -> Result<Expr> {
                     .contains(&call.name()) =>
         {
             let first = call.args.iter().find(|it| is_list(it));
-            first.and_then(|it| mark_of(it, row)).and(Some(FromZero::Array))
+            first.and_then(|it| mark_of(it, row)).and_then(as_array)
         }
-        Expr::Cast(_) | Expr::TryCast(_) => Some(FromZero::Array),
-        Expr::Case(_) => Some(mark),
+        Expr::Cast(_) | Expr::TryCast(_) => as_array(mark),
+        Expr::Case(case) => {
+            let results =
+                case.when_then_expr.iter().map(|(_, result)| result).chain(&case.else_expr);
+            mark_of_choice(results.map(AsRef::as_ref), row)
+        }
+        Expr::ScalarFunction(call) if call.name() == "nullif" => mark_of(&call.args[0], row),
         Expr::ScalarFunction(call) if call.func == *NAMED_CAST => Some(mark),
-        call => CHOICES.contains(&name_of(call)).then_some(mark),
+        _ if !is_choice => None,
+        Expr::ScalarFunction(call) => mark_of_choice(&call.args, row),
+        Expr::AggregateFunction(call) => mark_of_choice(&call.params.args, row),
+        Expr::WindowFunction(call) => mark_of_choice(&call.params.args, row),
+        _ => None,
     };
     Ok(match result {
         Some(mark) if is_list(&expr) => mark.mark(expr),
@@ -110,8 +157,51 @@ pub(super) fn apply(mut expr: Expr, row: &DFSchema) -> Result<Expr> {
     })
 }
 
+/// The mark of a value that is one of the lists among these `operands`.
+fn mark_of_choice<'a>(
+    operands: impl IntoIterator<Item = &'a Expr>,
+    row: &DFSchema,
+) -> Option<FromZero> {
+    let is_list = |it: &Expr| it.get_type(row).is_ok_and(|own| item_type(&own).is_some());
+    let lists = operands.into_iter().filter(|it| match constant_text(it) {
+        Some(text) => text.is_some_and(|it| it.starts_with('{') && it != "{}"),
+        None => is_list(it),
+    });
+    lists.map(|it| mark_of(it, row)).reduce(FromZero::common)?
+}
+
+/// The text of a constant that is perhaps cast. NULL and `ARRAY[]` have none.
+fn constant_text(value: &Expr) -> Option<Option<&str>> {
+    match value {
+        Expr::Literal(constant, _) if constant.is_null() => Some(None),
+        Expr::Literal(constant, _) => constant.try_as_str(),
+        Expr::Cast(node) => constant_text(&node.expr),
+        Expr::ScalarFunction(call) if call.func == *NAMED_CAST || call.func == *UNTYPED => {
+            constant_text(&call.args[0])
+        }
+        Expr::ScalarFunction(call) if call.name() == "make_array" && call.args.is_empty() => {
+            Some(None)
+        }
+        _ => None,
+    }
+}
+
+fn check_first_subscript(mark: FromZero) -> Result<()> {
+    if mark != FromZero::Sometimes {
+        return Ok(());
+    }
+    let error = Error::unsupported(
+        "a subscript of a value that is a vector in some rows and an array in others",
+    );
+    Err(raise(
+        error.with_hint(
+            "Use the subscript on each before they are combined. A vector counts from 0.",
+        ),
+    ))
+}
+
 /// The calls whose result is one of the values that they are given.
-const CHOICES: [&str; 12] = [
+const CHOICES: [&str; 11] = [
     "any_value",
     "coalesce",
     "first_value",
@@ -123,7 +213,6 @@ const CHOICES: [&str; 12] = [
     "max",
     "min",
     "nth_value",
-    "nullif",
 ];
 
 /// Whether `expr` takes its operand, which has this `mark`, as text. A vector inside an array or a row is
@@ -159,6 +248,7 @@ fn subscripts(mut value: Expr, row: &DFSchema) -> Result<Expr> {
         _ => Ok(TreeNodeRecursion::Continue),
     })?;
     let Some(list) = list else { return Ok(value) };
+    mark_of(&list, row).into_iter().try_for_each(check_first_subscript)?;
     if let Expr::ScalarFunction(call) = &mut value
         && let ("item_position", [_, _, start]) = (call.func.name(), &mut call.args[..])
     {

@@ -20,6 +20,8 @@ pub enum FromZero {
     Vector,
     /// An array that was made of a vector.
     Array,
+    /// In some rows it is such a list, and in others one that counts from 1.
+    Sometimes,
 }
 
 impl FromZero {
@@ -29,11 +31,26 @@ impl FromZero {
     }
 
     pub fn called(name: &str) -> Option<Self> {
-        [Self::Vector, Self::Array].into_iter().find(|it| it.name() == name)
+        [Self::Vector, Self::Array, Self::Sometimes].into_iter().find(|it| it.name() == name)
     }
 
     fn name(self) -> &'static str {
-        if self == Self::Vector { "vector" } else { "array" }
+        match self {
+            Self::Vector => "vector",
+            Self::Array => "array",
+            Self::Sometimes => "sometimes",
+        }
+    }
+
+    /// The mark of a value that can be either of two lists.
+    pub fn common(first: Option<Self>, second: Option<Self>) -> Option<Self> {
+        match (first, second) {
+            _ if first == second => first,
+            (Some(Self::Vector | Self::Array), Some(Self::Vector | Self::Array)) => {
+                Some(Self::Array)
+            }
+            _ => Some(Self::Sometimes),
+        }
     }
 
     pub fn mark(self, list: Expr) -> Expr {

@@ -101,6 +101,7 @@ impl Request {
         let (Source::Query(query) | Source::Listed { columns: query, .. }) = &source;
         let pinned = self.pin_query(query.clone()).await?;
         let (state, written) = self.bind(pinned).await?;
+        let written = pivotwell_dialect::print_vectors(written, |_| true).map_err(to_error)?;
         let Planned { state, plan, schema, .. } = self.optimize(state, written.clone())?;
         let replaced = replace.then(|| self.host.tables.stored_table(name).ok()).flatten();
         let (definition, layout) = creation.define(&written, &schema, replaced.map(|it| it.1))?;
