@@ -3,6 +3,7 @@
 import psycopg
 import pytest
 
+from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, both_refuse, cases, ours, referee, servers
 
 __all__ = ["agree", "both_refuse", "ours", "referee", "servers"]
@@ -75,6 +76,38 @@ def test_a33_nor_by_any_later_item(agree, sql):
 )
 def test_an_item_that_a_limit_needs_still_fails(both_refuse, sql):
     both_refuse(f"SELECT g FROM generate_series(1, 20) g WHERE 10 / (5 - g) > -99 {sql}")
+
+
+HUGE = "(SELECT generate_series(1, 100000000000) AS g) s"
+
+
+@cases(
+    alone="SELECT generate_series(1, 100000000000) LIMIT 3",
+    falling="SELECT generate_series(100000000000, 1, -7) LIMIT 3 OFFSET 9000",
+    filtered=f"SELECT g FROM {HUGE} WHERE g % 7 = 0 LIMIT 3",
+    failing_later=f"SELECT 10 / (4 - g) FROM {HUGE} WHERE 10 / (5 - g) > 0 LIMIT 3",
+    sorted="SELECT generate_series(1, 300000) ORDER BY 1 DESC LIMIT 3",
+)
+def test_sql33_a_series_in_a_select_list_ends_at_its_limit(agree, sql):
+    agree(f"SET statement_timeout = '60s'; {sql}")
+
+
+COUNTING = "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r)"
+
+
+@cases(
+    series=f"SELECT g FROM {HUGE} WHERE g = 5 LIMIT 1",
+    recursion=f"{COUNTING} SELECT n FROM r WHERE n = 5 LIMIT 1",
+)
+def test_sql33_a_limit_gets_the_only_row_that_passes(agree, sql):
+    agree(f"SET statement_timeout = '60s'; {sql}")
+
+
+@known_issue("a join holds back the rows that would end a recursion", fails_with="57014")
+def test_sql33_and_the_only_row_that_is_joined(ours):
+    ours.execute("SET statement_timeout = '2s'")
+    sql = f"{COUNTING} SELECT n FROM r JOIN (VALUES (5), (6)) v (n) USING (n) LIMIT 1"
+    assert ours.execute(sql).fetchall() == [(5,)]
 
 
 ENDLESS = "WITH RECURSIVE r(n) AS (SELECT id FROM u WHERE id = 1 UNION ALL SELECT n + 1 FROM r)"

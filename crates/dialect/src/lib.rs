@@ -78,8 +78,8 @@ pub use syntax::{
     name_with_queries_in, typed_as, without_dimensions, yields_rows,
 };
 pub use typing::{
-    ParameterTypes, declared_types, field_has_spellings, have_modifiers, input_schema, rows_ahead,
-    with_own_spaces, with_spaces,
+    ParameterTypes, declared_types, field_has_spellings, have_modifiers, input_schema,
+    limits_series, rows_ahead, with_own_spaces, with_spaces,
 };
 pub use views::{
     Definition, Relations, SealedViews, StoredView, UsedViews, keep_names_and_types,

@@ -52,7 +52,7 @@ pub use self::implicit::is_quoted;
 pub use self::keys::{field_has_spellings, type_has_spellings};
 pub use self::numbers::is_integer_series;
 pub use self::order::{
-    keep as keep_order, keep_past_mark as keep_order_past_mark, limits_tested_series,
+    keep as keep_order, keep_past_mark as keep_order_past_mark, limits_series, limits_tested_series,
 };
 pub use self::parameters::ParameterTypes;
 use self::shown::ShownColumns;

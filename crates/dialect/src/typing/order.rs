@@ -669,15 +669,18 @@ fn tests_series(mut rows: &LogicalPlan) -> bool {
 
 /// Whether `sort` takes the first rows of such a series, in the series' own order.
 pub fn limits_tested_series(sort: &Sort) -> Result<bool> {
-    let ([key], true) = (&sort.expr[..], sort.fetch.is_some() && tests_series(&sort.input)) else {
-        return Ok(false);
-    };
+    Ok(tests_series(&sort.input) && limits_series(sort)?)
+}
+
+/// Whether `sort` takes the first rows of a series that is only filtered and projected, in its own order.
+pub fn limits_series(sort: &Sort) -> Result<bool> {
+    let ([key], Some(_)) = (&sort.expr[..], sort.fetch) else { return Ok(false) };
     let (mut rows, mut value) = (&*sort.input, key.expr.clone());
     while let [input] = rows.inputs()[..] {
-        let own = if let LogicalPlan::Projection(it) = rows {
-            it.expr.clone()
-        } else {
-            columns(input.schema())
+        let own = match rows {
+            LogicalPlan::Projection(it) => it.expr.clone(),
+            LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => columns(input.schema()),
+            _ => return Ok(false),
         };
         (value, rows) = (inline(value, rows.schema(), &own)?, input);
     }

@@ -21,13 +21,14 @@ use datafusion::execution::{
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, Extension, LogicalPlan, Projection, UserDefinedLogicalNode,
-    UserDefinedLogicalNodeCore, Window, ident,
+    Expr, ExprSchemable, Extension, LogicalPlan, LogicalPlanBuilder, Projection,
+    UserDefinedLogicalNode, UserDefinedLogicalNodeCore, Window, ident,
 };
 use datafusion::physical_expr::{EquivalenceProperties, LexOrdering, PhysicalExpr};
 use datafusion::physical_plan::execution_plan::{
     Boundedness, EmissionType, replace_children_if_necessary,
 };
+use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -39,7 +40,7 @@ use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, Phy
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pivotwell_dialect::effects::is_fallible;
-use pivotwell_dialect::{Attempt, defer_errors, field_has_spellings, size};
+use pivotwell_dialect::{Attempt, defer_errors, field_has_spellings, limits_series, size};
 use pivotwell_protocol::ColumnId;
 use pivotwell_runtime::exec::Exec;
 use pivotwell_visit::{PlanWalks, TreeNode};
@@ -58,6 +59,7 @@ pub async fn run_locally(
     let state = SessionStateBuilder::from(state).with_physical_optimizer_rules(Vec::new()).build();
     let plan = plan.transform_up(|node| Ok(rounds::without_idle_sort(node)))?.data;
     let plan = defer_errors(plan, true)?.transform_up(with_plain_operands)?.data;
+    let plan = plan.transform_up(with_series_cut)?.data;
     let plan = plan.transform_up(rounds::with_rows_counted)?.data;
     let plan = plan
         .transform_up(|node| {
@@ -67,7 +69,26 @@ pub async fn run_locally(
     let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(Isolator)]);
     let plan = planner.create_physical_plan(&plan, &state).await?;
     let plan = plan.transform_up(sort_inputs)?.data.transform_up(compare_keys)?.data;
-    plan.execute(0, state.task_ctx())
+    plan.transform_up(pass_rows_at_once)?.data.execute(0, state.task_ctx())
+}
+
+/// A filter would hold rows back until they fill a batch, which a limit above it might await for ever.
+fn pass_rows_at_once(plan: Plan) -> Result<Transformed<Plan>> {
+    match plan.downcast_ref::<FilterExec>() {
+        // A larger batch than this passes whole.
+        Some(filter) => Ok(Transformed::yes(Arc::new(filter.with_batch_size(1)?))),
+        None => Ok(Transformed::no(plan)),
+    }
+}
+
+/// Here a series comes in its order, so a limit need not wait for a sort of all of it.
+fn with_series_cut(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    match node {
+        LogicalPlan::Sort(sort) if limits_series(&sort)? => {
+            LogicalPlanBuilder::from(sort.input).limit(0, sort.fetch)?.build().map(Transformed::yes)
+        }
+        other => Ok(Transformed::no(other)),
+    }
 }
 
 /// DataFusion compares all columns of a recursion's rows. Where some must not be, its terms drop the
