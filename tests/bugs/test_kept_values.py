@@ -161,3 +161,13 @@ def test_sql22_two_keys_of_a_join_without_tables_can_read_one_column(agree):
 def test_sql24_a_total_of_a_placeholder_is_null(agree):
     agree("""SELECT id, sum(x), avg(x), sum(x + x), sum(x * n), max(n - x)
         FROM (SELECT id, n, NULL::numeric AS x FROM t) z GROUP BY 1 ORDER BY 1""")
+
+
+def test_sql34_signed_after_a_cast_is_an_alias(agree):
+    agree("""SELECT signed FROM (SELECT id::int signed FROM t) s
+        UNION ALL SELECT signed FROM (SELECT a::bigint signed FROM t) s ORDER BY 1""")
+
+
+def test_sql34_json_keeps_the_spaces_of_a_char(agree):
+    agree("""SELECT c::json::text, c::jsonb::text, '[]'::char(3)::json::text
+        FROM (SELECT id::char(4) AS c FROM t) s ORDER BY 1""")

@@ -302,6 +302,13 @@ fn respell_end(tokens: &mut Vec<TokenWithSpan>, in_query: bool) -> Result<()> {
             tokens[count - 2].token =
                 Token::Word(Word { keyword: Keyword::NoKeyword, ..name.clone() });
         }
+        // This is an alias, which the parser would take for a part of one of MySQL's types.
+        [_, Token::DoubleColon, Token::Word(_), Token::Word(name)]
+            if name.keyword == Keyword::SIGNED =>
+        {
+            tokens[count - 1].token =
+                Token::Word(Word { keyword: Keyword::NoKeyword, ..name.clone() });
+        }
         // After a dot every word is a name, as in `q.user`.
         [.., Token::Period, Token::Word(name)] => {
             tokens[count - 1].token =
