@@ -5,9 +5,11 @@
 
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, ListArray, UInt32Array};
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, BinaryViewArray, ListArray, UInt32Array, make_comparator,
+};
 use datafusion::arrow::buffer::{NullBuffer, OffsetBuffer};
-use datafusion::arrow::compute::{partition, take};
+use datafusion::arrow::compute::{SortOptions, partition, take};
 use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::AggregateUDF;
@@ -15,7 +17,7 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::Literal;
 
 use super::reduction::{Reduction, of_lists};
-use crate::functions::{discrete_rank, key_of, of_keyed, sort_keys};
+use crate::functions::{discrete_rank, for_sorting, key_of, of_keyed, sort_keys};
 
 /// `__pick(value, fraction, descends, …)` lists a pick for each pair of further arguments. One with a
 /// NULL fraction is the mode. No value may be NULL, and with no values the list is.
@@ -69,6 +71,9 @@ impl Reduction for Picks {
     fn reduce(&self, lists: &ListArray) -> Result<ArrayRef> {
         let keys = sort_keys(std::slice::from_ref(lists.values()), "")?;
         let key = |at: &u32| keys.row(*at as usize);
+        // The keys tell 0 from -0, which count as one value.
+        let compared = for_sorting(lists.values())?;
+        let compare = make_comparator(&compared, &compared, SortOptions::default())?;
         let (mut places, mut items) = (Vec::new(), Vec::new());
         for ends in lists.offsets().windows(2).filter(|ends| ends[0] < ends[1]) {
             items.clear();
@@ -76,7 +81,7 @@ impl Reduction for Picks {
             items.sort_unstable_by_key(key);
             let mode =
                 |pick: &Pick| {
-                    let runs = items.chunk_by(|a, b| key(a) == key(b));
+                    let runs = items.chunk_by(|a, b| compare(*a as usize, *b as usize).is_eq());
                     runs.fold(&items[..0], |best, run| {
                         if pick.prefers(run.len(), best.len()) { run } else { best }
                     })[0]

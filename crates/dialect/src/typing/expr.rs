@@ -24,7 +24,7 @@ use crate::aggregates::{SUM_BIGINT, SUM_REAL, of_exact_numbers};
 use crate::error::raise;
 use crate::functions::time::{INTERVAL, INTERVAL_SPAN};
 use crate::functions::{
-    AT_LEAST_ZERO, COALESCE, Decimal, FIRST_PRESENT, MULTIPLY, ORDER_KEY, TO_BYTEA, TO_TEXT,
+    AT_LEAST_ZERO, COALESCE, Decimal, FIRST_PRESENT, Json, MULTIPLY, ORDER_KEY, TO_BYTEA, TO_TEXT,
     TRIMMED, holds_plain_numeric, is_fraction, is_number, plain_numeric, with_replaced,
 };
 use crate::local_time::casts_time;
@@ -40,7 +40,8 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::Cast(node) => {
             let from = node.expr.get_type(schema)?;
             let to = node.field.data_type();
-            let is_printed = if from.is_string() { to.is_binary() } else { to.is_string() };
+            let keeps_spaces = to.is_binary() || Json::of(to) == Some(Json::Text);
+            let is_printed = if from.is_string() { keeps_spaces } else { to.is_string() };
             let value = match *node.expr {
                 value if is_printed => text::with_padding(value, schema)?,
                 value if text::holds_text(&from) => text::before_cast(value, to, schema)?,
@@ -117,6 +118,9 @@ pub fn typed(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         Expr::WindowFunction(call) => {
             check_offset(call.fun.name(), &call.params.args)?;
+            if call.params.distinct && call.fun.name() == "count" {
+                call.params.args.iter_mut().try_for_each(|arg| unsign_zero(arg, schema))?;
+            }
             window_keys(&mut call.params, schema)?
         }
         _ => {}

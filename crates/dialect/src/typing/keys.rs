@@ -29,9 +29,9 @@ use crate::functions::time::{
 };
 use crate::functions::{
     ADD, DIVIDE, GREATEST_FLOAT, Json, KEYED, KEYED_CHARACTERS, LEAST_FLOAT, NULL_IF,
-    NULL_IF_FLOAT, OF_KEYED, ORDER_KEY, TO_CHARACTER, TRIM_ITEMS, TRIMMED, WITHOUT_REPEATS,
-    holds_plain_numeric, is_equal_by_key, is_ordered_by_key, is_plain_numeric, numeric_type,
-    padded_width,
+    NULL_IF_FLOAT, OF_KEYED, ORDER_KEY, SORT_LIST, TO_CHARACTER, TRIM_ITEMS, TRIMMED,
+    WITHOUT_REPEATS, direction, holds_plain_numeric, is_equal_by_key, is_ordered_by_key,
+    is_plain_numeric, numeric_type, padded_width,
 };
 
 fn has_interval(value: &Expr, schema: &DFSchema) -> bool {
@@ -216,6 +216,12 @@ pub fn plan(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// Makes the wanted value of what a changed call yields.
 pub type Finish = Box<dyn FnOnce(Expr) -> Expr>;
 
+/// Whether `DISTINCT`, which compares bytes, leaves equal values in a list for [`WITHOUT_REPEATS`] to drop.
+fn needs_sifting(value: &Expr, schema: &DFSchema) -> bool {
+    is_float(value, schema)
+        || has_spellings(value, schema) && !has_interval(value, schema) && !is_json(value, schema)
+}
+
 /// What aggregates and windows have in common.
 fn arguments(
     name: &str,
@@ -241,6 +247,11 @@ fn arguments(
         {
             return Ok(Some(finish));
         }
+        "array_agg" if is_distinct && needs_sifting(&args[0], schema) => {
+            let ascending = lit(ScalarValue::Utf8View(Some(direction(true, false).into())));
+            let sorted = |list| SORT_LIST.call(vec![list, ascending]);
+            return Ok(Some(Box::new(|list| WITHOUT_REPEATS.call(vec![sorted(list)]))));
+        }
         "count" | "approx_distinct" if is_distinct || name != "count" => equate(args, schema),
         _ if is_distinct && args.iter().any(|arg| is_json(arg, schema)) => {
             return refuse(&format!("{name}(DISTINCT …)"));
@@ -265,8 +276,6 @@ fn call(call: &mut AggregateFunction, schema: &DFSchema) -> Result<Option<Finish
     let params = &mut call.params;
     let is_plain =
         || params.args.first().is_some_and(|it| it.get_type(schema).ok() == Some(INTERVAL));
-    let is_spelled =
-        |it: &Expr| has_spellings(it, schema) && !has_interval(it, schema) && !is_json(it, schema);
     let of_list = match (call.func.name(), params.distinct) {
         ("array_agg", true) if is_plain() => &DISTINCT_INTERVALS,
         ("percentile_cont", false) if is_plain() => &INTERVAL_PERCENTILE,
@@ -280,7 +289,7 @@ fn call(call: &mut AggregateFunction, schema: &DFSchema) -> Result<Option<Finish
                 TO_CHARACTER.call(vec![WITHOUT_REPEATS.call(both), lit(0_i64)])
             })));
         }
-        ("array_agg", true) if is_float(&params.args[0], schema) || is_spelled(&params.args[0]) => {
+        ("array_agg", true) if needs_sifting(&params.args[0], schema) => {
             return Ok(Some(Box::new(|sorted| WITHOUT_REPEATS.call(vec![sorted]))));
         }
         (name, is_distinct) => {
