@@ -13,10 +13,13 @@ Of two files that each add another column, the second is refused as a renaming.
 change theirs, and so may those of views above it. If a real text below has changed too, it is 42804 as before. Marking the view's own columns was rejected, since each
 would have to be traced through aggregates and unions. A view that treats the column as text, as by `upper`, fails as the same query would.
 
-**The two files.** A column that the table's first file lacks is marked as added. To lack it is then no sign of a renaming, since older files do so too,
-unless the file has it in other capitals or punctuation. Failing only the readers of the missing column was rejected: the user would still have no right answer.
+**The two files.** A column that the table's first file lacks is marked as added. A file that lacks it and has an unknown one fails only the queries that use it or `*`. The unknown one does not join the table.
 
-**Cost.** An added column that is later renamed becomes two columns, as in Parquet. Format: one more note in a column's metadata.
+**Cost.** Files that each add another column can be read whole only with both declared. Format: one more note in a column's metadata.
 Views and columns that were recorded before lack the marks, and fail as they did until they are made again.
 
 **Test.** `test_lak20_…` in `tests/lake/test_csv.py`.
+
+**Second try.** The first fix took such a file's column for a new one. A reader predicted, and a run confirmed, that `sum(toll)` then left out in silence
+the files that had renamed it `toll_eur`, where it had been 22P04. Nothing tells that from two added columns: a likeness of names would miss `fee`.
+So the refusal is back for that column's readers. The views held.

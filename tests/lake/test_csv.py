@@ -497,21 +497,26 @@ def test_lak20_views_of_views_follow_a_first_type_and_no_other(client, name, wri
 
 
 @pytest.mark.parametrize("is_seen_between", [False, True])
-def test_lak20_two_files_may_each_add_a_column(client, name, write, tmp_path, is_seen_between):
+@pytest.mark.parametrize("later", ["toll_eur", "fee", "Toll"])
+def test_lak20_an_added_column_that_may_be_renamed_fails_only_its_readers(
+    client, name, write, tmp_path, is_seen_between, later
+):
     write(a="id\n1\n")
     client.execute(create(name, tmp_path, "CSV"))
-    write(b="id,kg\n2,5\n")
+    write(b="id,toll\n2,5\n")
     if is_seen_between:
         client.run(f"SELECT * FROM {name}")
-    write(c="id,toll\n3,9\n")
-    client.execute(create(f"{name}_late", tmp_path, "CSV"))
-    for table in (name, f"{name}_late"):
-        assert client.run(f"SELECT sum(id) FROM {table}").rows == [(6,)]
-        rows = client.run(f"SELECT * FROM {table} ORDER BY id").rows
-        assert rows == [(1, None, None), (2, 5, None), (3, None, 9)]
-    for renamed in ("id,KG ", "key,kg"):
-        write(d=f"{renamed}\n4,7\n")
-        assert_fails(client, f"SELECT sum(kg) FROM {name}", "22P04", "d.csv")
+    write(c=f"id,{later}\n3,9\n")
+    assert client.run(f"SELECT sum(id) FROM {name}").rows == [(6,)]
+    assert_fails(client, f"SELECT sum(toll) FROM {name}", "22P04" if is_seen_between else "42703")
+    assert_fails(client, f'SELECT sum("{later}") FROM {name}', "42703")
+    for sql in (f"SELECT * FROM {name}", create(f"{name}_late", tmp_path, "CSV")):
+        assert_fails(client, sql, "22P04", "c.csv", '"toll"', "declare both")
+    client.execute(create(f'{name}_both (id INT, toll INT, "{later}" INT)', tmp_path, "CSV"))
+    rows = client.run(f"SELECT * FROM {name}_both ORDER BY id").rows
+    assert rows == [(1, None, None), (2, 5, None), (3, None, 9)]
+    write(c="3,9\n")
+    assert_fails(client, f"SELECT count(*) FROM {name}", "22P04", "c.csv")
 
 
 @pytest.mark.parametrize("pattern", ["scans{}.dat", "00000{}_0"])

@@ -27,7 +27,7 @@ use futures::stream::FuturesOrdered;
 use memchr::{memchr_iter, memchr2};
 use pivotwell_protocol::{Csv, Error, Failure, File, SqlState};
 
-pub use self::decode::{Decoder, are_added, for_each_field, is_blank, names_in, places_in};
+pub use self::decode::{Decoder, for_each_field, is_blank, names_in, places_in};
 pub use self::delimiters::OtherDelimiters;
 pub use self::encode::{Print, encode_header, encode_rows};
 pub use self::infer::Candidates;

@@ -25,8 +25,8 @@ pub struct Decoder {
     columns: SchemaRef,
     rules: Vec<Rules>,
     are_used: Vec<bool>,
-    /// Of all columns of the table.
-    are_added: Vec<bool>,
+    /// The positions in the table of the columns that its first file lacks.
+    added: Vec<usize>,
     positions: Vec<usize>,
     /// For each field of a record of the current file, its place in the output if it has one.
     places: Vec<Option<usize>>,
@@ -47,6 +47,7 @@ impl Decoder {
         let bare = |it: &FieldRef| Field::new(it.name(), it.data_type().clone(), it.is_nullable());
         let output = Arc::new(Schema::new(output.fields().iter().map(bare).collect::<Vec<_>>()));
         let all = 0..columns.fields().len();
+        let added = all.clone().filter(|&at| Rules::of(columns.field(at)).is_added).collect();
         let in_records = all.filter(|&at| !Rules::of(columns.field(at)).is_only_in_folders);
         let places = in_records.map(|field| positions.iter().position(|&at| at == field)).collect();
         let texts = positions.iter().map(|_| StringViewBuilder::new()).collect();
@@ -58,7 +59,7 @@ impl Decoder {
             columns: read,
             rules,
             are_used: vec![true; positions.len()],
-            are_added: are_added(columns.fields()),
+            added,
             positions,
             places,
             absent,
@@ -80,7 +81,10 @@ impl Decoder {
         if !self.csv.names.is_empty() {
             let place =
                 |column: Option<usize>| self.positions.iter().position(|&at| Some(at) == column);
-            let columns = places_in(header, &self.csv.names, &self.are_added, file)?;
+            // A file that has lost its header lacks the first columns too, so it never passes.
+            let is_used = |&at: &usize| place(Some(at)).is_some_and(|it| self.are_used[it]);
+            let unused: Vec<_> = self.added.iter().copied().filter(|at| !is_used(at)).collect();
+            let columns = places_in(header, &self.csv.names, &unused, file)?;
             self.places = columns.into_iter().map(place).collect();
         }
         let absent = (0..self.texts.len()).filter(|&it| !self.places.contains(&Some(it)));
@@ -249,19 +253,14 @@ fn check_bytes(record: &Record, csv: &Csv, file: &File) -> Result<()> {
     Ok(())
 }
 
-pub fn are_added(columns: &[FieldRef]) -> Vec<bool> {
-    columns.iter().map(|column| Rules::of(column).is_added).collect()
-}
-
 /// For each field of a file with this `header`, its position among the table's `names` if it has one.
 ///
 /// A file may lack some columns, or have others. One that does both has more likely renamed a
-/// column or lost its header, and is refused. Columns that [`are_added`] count only if it has them
-/// in another spelling.
+/// column or lost its header, and is refused. The columns at the positions `spared` do not count.
 pub fn places_in(
     header: &[String],
     names: &[String],
-    are_added: &[bool],
+    spared: &[usize],
     file: &File,
 ) -> Result<Vec<Option<usize>>> {
     let names = &with_unnamed_numbered(names.to_vec())[..];
@@ -272,11 +271,8 @@ pub fn places_in(
     let count = |among: &[String], name: &String| among.iter().filter(|it| *it == name).count();
     let twice = names.iter().find(|it| count(header, it) > 1 || count(names, it) > 1);
     let is_given = |name: &str| file.constants.iter().any(|it| it.0.eq_ignore_ascii_case(name));
-    let letters = |name: &str| name.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "");
-    let is_respelt = |name: &str| header.iter().any(|own| letters(own) == letters(name));
-    let lacking =
-        names.iter().zip(are_added).filter(|it| !header.contains(it.0) && !is_given(it.0));
-    let missing = lacking.filter(|it| !it.1 || is_respelt(it.0)).map(|it| it.0).next();
+    let mut wanted = names.iter().enumerate().filter(|it| !spared.contains(&it.0)).map(|it| it.1);
+    let missing = wanted.find(|name| !header.contains(name) && !is_given(name));
     let what = match (twice, missing, header.iter().find(|own| !names.contains(own))) {
         (Some(name), ..) => format!("the name \"{name}\" is ambiguous"),
         (_, Some(missing), Some(other)) => {
@@ -285,8 +281,10 @@ pub fn places_in(
         }
         _ => return Ok(places),
     };
-    Err(bad_line(SqlState::BAD_COPY_FILE_FORMAT, file, 1, &what)
-        .with_hint("Columns are matched by the names in each file's first line."))
+    Err(bad_line(SqlState::BAD_COPY_FILE_FORMAT, file, 1, &what).with_hint(
+        "Columns are matched by the names in each file's first line. To read two names as two \
+         columns, declare both.",
+    ))
 }
 
 /// Shows `visit` the value of each field of a whole `record`. `unquoted` is room to work in.

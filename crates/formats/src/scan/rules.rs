@@ -56,7 +56,7 @@ pub struct Rules {
     pub is_untyped: bool,
     /// In CSV: its values are cast only to find a bad line. The scan yields them as they are written.
     pub stays_text: bool,
-    /// In CSV: the first files lack it, so a file that lacks it need not have renamed it.
+    /// In CSV: the first file lacks it. A file that may have renamed it fails only the scans that use it.
     pub is_added: bool,
 }
 

@@ -21,7 +21,7 @@ use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use pivotwell_catalog::{Statistics, Table, TableDefinition};
 use pivotwell_formats::csv::{
-    Candidates, OtherDelimiters, Records, are_added, for_each_field, is_blank, names_in, places_in,
+    Candidates, OtherDelimiters, Records, for_each_field, is_blank, names_in, places_in,
 };
 use pivotwell_formats::scan::Rules;
 use pivotwell_formats::storage::to_error;
@@ -87,8 +87,7 @@ pub async fn define(
         let names = names_in_files(&in_files, table.declared, &surveys)?;
         csv.names = folders::among(names, &table.schema);
         let mut named = surveys.iter().filter(|_| !csv.names.is_empty());
-        let added = are_added(table.schema.fields());
-        named.try_for_each(|it| places_in(&it.names, &csv.names, &added, &it.file).map(drop))?;
+        named.try_for_each(|it| places_in(&it.names, &csv.names, &[], &it.file).map(drop))?;
     }
     (table.schema, table.format) = (readable(&table.schema)?, Format::Csv(csv));
     let size: Bytes = files.iter().map(|file| file.size).sum();
@@ -340,10 +339,10 @@ async fn apart<T: Send + 'static>(
 fn infer(known: Vec<FieldRef>, surveys: &[Survey]) -> Result<SchemaRef> {
     let mut columns =
         known.iter().map(|it| (it.name().clone(), Candidates::default())).collect_vec();
-    let mut added = are_added(&known);
+    let mut added = known.iter().map(|it| Rules::of(it).is_added).collect_vec();
     for survey in surveys {
         let names = columns.iter().map(|it| it.0.clone()).collect_vec();
-        let places = places_in(&survey.names, &names, &added, &survey.file)?;
+        let places = places_in(&survey.names, &names, &[], &survey.file)?;
         for ((name, types), place) in survey.names.iter().zip(&survey.types).zip(places) {
             match place {
                 Some(place) => columns[place].1.narrow(types),
