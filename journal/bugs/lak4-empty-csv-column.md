@@ -20,3 +20,6 @@ files alone, so a 9 after a `NaN` made a `bigint` that no query could read. Now 
 and 22P02 for numbers beside `n/a`, in the queries that use the column. Leaving every column of one word open was rejected: constant columns are common, and each would have all new files surveyed.
 
 **Its cost.** A second survey, of up to 64 MiB, when new files would give a column its type.
+
+**Its second try.** `None`, `Unknown`, `None`, `4` had been text, and was refused. So was a number after `#general` or an emoji, which had counted as placeholders.
+Now only punctuation and what programs write are sure marks. Plain words such as `Unknown` still leave the type open, but several that outnumber the values are categories, as before.

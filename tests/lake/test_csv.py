@@ -619,6 +619,25 @@ def test_lak4_a_type_holds_the_earlier_values_too(
     assert client.run(f"SELECT min(toll), count(toll) FROM {name}").rows == [(least, 2)]
 
 
+@pytest.mark.parametrize(
+    ("first", "later"), [("None\nUnknown\nNone", "4"), ("#general", "2024"), ("👍\n🎉", "100")]
+)
+def test_lak4_a_number_among_categories_is_text(client, name, write, tmp_path, first, later):
+    write(a=f"k\n{first}\n")
+    client.execute(create(name, tmp_path, "CSV", "OPTIONS ('header' 'true')"))
+    write(b=f"k\n{later}\n")
+    expected = sorted((it,) for it in [*first.split(), later])
+    assert sorted(client.run(f"SELECT k FROM {name}").rows) == expected
+
+
+def test_lak4_marks_of_several_kinds_do_not_make_numbers_text(client, name, write, tmp_path):
+    write(a="id,k\n1,n/a\n2,-\n3,#REF!\n4,9\n5,100\n")
+    assert_fails(client, create(name, tmp_path, "CSV"), "22P02", '"n/a"')
+    write(a="id,k\n1,None\n2,Unknown\n3,None\n4,4\n")
+    client.execute(create(name, tmp_path, "CSV"))
+    assert client.run(f"SELECT count(DISTINCT k) FROM {name}").rows == [(3,)]
+
+
 @pytest.mark.parametrize("other", [("DONE", b""), ("late.csv", b"id\n0\n")])
 def test_lak23_a_file_beside_hidden_partitions_hides_no_rows(client, name, folder, other):
     folder("_day=1/a.csv", b"id\n1\n")

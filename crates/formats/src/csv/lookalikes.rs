@@ -56,28 +56,32 @@ static CLOCK: LazyLock<Regex> =
     LazyLock::new(|| pattern(&[r"[0-9]{2}(:[0-5][0-9]){1,2}(\.[0-9]+)?"]));
 /// The only error value of a spreadsheet that has a digit.
 const DIVISION_BY_ZERO: &[u8] = b"#DIV/0!";
-/// The letters of what people and programs write where they have no number, as in `n/a` or `-`.
-const PLACEHOLDERS: [&str; 13] = [
-    "",
-    "inf",
-    "infinity",
-    "missing",
-    "na",
-    "nan",
-    "nat",
-    "nil",
-    "none",
-    "null",
-    "tbd",
-    "undefined",
-    "unknown",
-];
+/// The letters of what programs write where they have no value, as in `n/a` or `-`.
+const MARKS: [&str; 8] = ["", "inf", "infinity", "na", "nan", "nat", "nil", "null"];
+/// These stand for no value as often as they name a category.
+const VAGUE_WORDS: [&str; 5] = ["missing", "none", "tbd", "undefined", "unknown"];
 
-/// So are `\N`, and a spreadsheet's errors such as `#REF!`.
-fn is_placeholder(word: &[u8]) -> bool {
-    let word = String::from_utf8_lossy(word);
-    let letters = word.replace(|it: char| !it.is_alphabetic(), "");
-    word.starts_with(['#', '\\']) || PLACEHOLDERS.iter().any(|it| letters.eq_ignore_ascii_case(it))
+/// How surely a field that is no number or date is meant as text.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Word {
+    #[default]
+    Mark,
+    Vague,
+    Real,
+}
+
+impl Word {
+    pub(super) fn of(field: &[u8]) -> Self {
+        let word = String::from_utf8_lossy(field);
+        let letters = word.replace(|it: char| it.is_ascii_punctuation() || " –—".contains(it), "");
+        let is_among = |all: &[&str]| all.iter().any(|it| letters.eq_ignore_ascii_case(it));
+        let is_a_spreadsheets_error = word.starts_with('#') && word.ends_with(['!', '?']);
+        match () {
+            () if is_among(&MARKS) || word == r"\N" || is_a_spreadsheets_error => Self::Mark,
+            () if is_among(&VAGUE_WORDS) => Self::Vague,
+            () => Self::Real,
+        }
+    }
 }
 
 fn pattern(forms: &[&str]) -> Regex {
@@ -93,8 +97,7 @@ pub struct Lookalike {
     words: u64,
     first_word: Option<Vec<u8>>,
     has_several_words: bool,
-    /// Whether a word was no placeholder.
-    has_real_word: bool,
+    surest_word: Word,
     first_local: Option<Vec<u8>>,
     first_spaced: Option<Vec<u8>>,
     /// The least and the most bytes of a value.
@@ -113,7 +116,9 @@ impl Lookalike {
             field.iter().any(u8::is_ascii_digit) || (!field.is_ascii() && LOCAL.is_match(field));
         if !has_digit || field == DIVISION_BY_ZERO {
             self.words += 1;
-            self.has_real_word = self.has_real_word || !is_placeholder(field);
+            if self.surest_word != Word::Real {
+                self.surest_word = self.surest_word.max(Word::of(field));
+            }
             return self.see_word(field);
         } else if !has_type && !PLAIN.is_match(field) {
             let first = if LOCAL.is_match(field) {
@@ -122,7 +127,7 @@ impl Lookalike {
                 &mut self.first_spaced
             } else {
                 self.is_text = !CLOCK.is_match(field);
-                self.has_real_word = true;
+                self.surest_word = Word::Real;
                 return;
             };
             first.get_or_insert_with(|| field.to_vec());
@@ -146,7 +151,7 @@ impl Lookalike {
         self.words += other.words;
         self.is_text |= other.is_text;
         self.has_several_words |= other.has_several_words;
-        self.has_real_word |= other.has_real_word;
+        self.surest_word = self.surest_word.max(other.surest_word);
         other.first_word.iter().for_each(|word| self.see_word(word));
         self.first_local = self.first_local.take().or_else(|| other.first_local.clone());
         self.first_spaced = self.first_spaced.take().or_else(|| other.first_spaced.clone());
@@ -155,13 +160,13 @@ impl Lookalike {
 
     /// Whether no field so far tells what the column holds.
     pub(super) fn has_only_placeholders(&self) -> bool {
-        self.values == 0 && !self.has_real_word
+        self.values == 0 && self.surest_word != Word::Real
     }
 
     /// A field that keeps the column from being one of numbers or dates, if it looks like one.
     pub(super) fn obstacle(&self) -> Option<String> {
         let are_words_rare =
-            !self.has_several_words || !self.has_real_word || self.words <= self.values;
+            !self.has_several_words || self.surest_word == Word::Mark || self.words <= self.values;
         let looks_typed = !self.is_text && self.values > 0 && are_words_rare;
         let spaced =
             self.first_spaced.as_ref().filter(|_| self.widths.is_some_and(|it| it.0 != it.1));
