@@ -17,11 +17,15 @@ so a contradiction that arrives there is found by the first query that reads it.
 **The remainder, in CSV.** The second try of lak11 saw a file's `south` win over its folder's `k=north` in silence. `csv/folders.rs` now compares
 each field of a column that a query uses, in tables and in loads, and a difference is 42809 with its line. CSV has no types, so the two agree if they are equal
 in the column's type or in that of either text. A folder that is no value of the column, as `kg=heavy`, or only a period of it, is not compared.
-A date that stays text agrees if it has all of its folder's numbers, since the order of `01/03/2026` is not known.
 
 **Its cost.** One comparison of texts for each row of such a column. Folders that only share a name with a field, as a day of delivery may with a day of sale,
 were read before and are refused now. The hint says how to read them.
 
 **Test.** `test_lak3_…` in `tests/lake/test_writers.py` and `test_csv.py`.
 
-**Second try.** Parquet held for 516 data sets of seven writers. The check of CSV came later, and has had none.
+**Second try.** Parquet held for 516 data sets of seven writers.
+
+The check of CSV refused ordinary layouts: `k=New+York`, `k=us` over `US`, `k=03` over `March`, `k=202603` over `2026-03`, and `k=NA` with that word for NULL.
+It also let `2026-01-03` pass under `2026-03-01`. The field is what is read, and no filter goes by its folder, so leniency cannot make answers depend on the plan.
+Now two texts agree if they have the same letters and digits, or both say that there is no value, or the field has the numbers of the folder's period: in order, if both begin with the year.
+So `A+` passes under `k=A-`, and `01/03/2026` under `2026-01-03`.

@@ -546,6 +546,12 @@ def test_lak22_a_first_value_fails_no_query_of_other_columns(client, name, write
         ("1", "2"),
         ("1", ""),
         ("2026-03-01", "2026-03-02"),
+        ("2026-03-01", "2026-01-03"),
+        ("2026-03-03", "2026-03-15"),
+        ("20260301", "20260302"),
+        ("5", "-5"),
+        ("A1", "B1"),
+        ("東京", "大阪"),
         ("__HIVE_DEFAULT_PARTITION__", "x"),
     ],
 )
@@ -591,6 +597,39 @@ def test_lak3_a_field_that_agrees_with_its_folder(client, name, tmp_path, given,
     client.execute(f"CREATE TABLE {name}_s AS SELECT * FROM {name}")
     client.execute(f"COPY {name}_s FROM '{tmp_path}/' (FORMAT csv, HEADER)")
     assert client.run(f"SELECT k::text FROM {name}_s").rows == [(own or None,)] * 2
+
+
+def test_lak3_a_folder_may_spell_its_value_otherwise(client, name, tmp_path):
+    pairs = [
+        ("New+York", "New York"),
+        ("new_york", "New York"),
+        ("us", "US"),
+        ("Zu\N{COMBINING DIAERESIS}rich", "Zürich"),
+        ("a%2Fb", "a%2Fb"),
+        ("03", "March"),
+        ("Mar", "3"),
+        ("14", "2026-03-14"),
+        ("2026", "2026-03"),
+        ("202603", "2026-03"),
+        ("2026-03", "202603"),
+        ("2026-03", "20260314"),
+        ("2026-03-01", "01-Mar-2026"),
+        ("2026-03-01", "3/1/26"),
+        ("NA", ""),
+        ("unknown", "void"),
+        ("void", "void"),
+        ("__HIVE_DEFAULT_PARTITION__", "\\N"),
+    ]
+    for at, (given, own) in enumerate(pairs):
+        (tmp_path / f"k={given}").mkdir(exist_ok=True)
+        (tmp_path / f"k={given}/{at}.csv").write_text(f"id,k\n{at},{own}\n")
+    columns = "(id INT, k TEXT)"
+    client.execute(create(f"{name} {columns}", tmp_path, "CSV", "OPTIONS ('null' 'void')"))
+    client.execute(f"CREATE TABLE {name}_s {columns}")
+    client.execute(f"COPY {name}_s FROM '{tmp_path}/' (FORMAT csv, HEADER, NULL 'void')")
+    expected = [(None if own == "void" else own,) for _, own in pairs]
+    for table in (name, f"{name}_s"):
+        assert client.run(f"SELECT k FROM {table} ORDER BY id").rows == expected
 
 
 @pytest.mark.parametrize("is_first", [False, True])

@@ -161,7 +161,7 @@ impl Decoder {
         let columns = columns.zip(&self.are_used).map(|(((texts, column), rules), &is_used)| {
             let texts = texts.finish();
             if is_used {
-                check_against_folder(&texts, column, self.cast, file, &lines)?;
+                check_against_folder(&texts, column, &self.csv, self.cast, file, &lines)?;
             }
             if is_used && rules.is_untyped {
                 check_are_words(&texts, column, file, &lines)?;

@@ -1,21 +1,27 @@
 //! Holds the fields of a column that a folder names too, as `depot=OSL` does, against that name.
+//!
+//! The field is what is read, and no filter goes by such a folder. So any spelling of its value will do.
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, StringViewArray};
 use arrow::datatypes::{DataType, Field};
-use pivotwell_protocol::{File, Result, SqlState};
+use chrono::Month;
+use percent_encoding::percent_decode_str;
+use pivotwell_protocol::{Csv, File, Result, SqlState};
+use unicode_normalization::UnicodeNormalization;
 
+use super::lookalikes::Word;
 use super::{Candidates, bad_line};
 use crate::scan::{Cast, Rules, names_a_period};
 
-/// What programs put into a folder's name for NULL.
-const NULLS: [&str; 6] = ["", "null", "none", "nan", "nat", "<na>"];
+const YEARS: std::ops::Range<u64> = 1900..2100;
 
 /// Fails if one of a file's `texts` contradicts its folder.
 pub(super) fn check_against_folder(
     texts: &StringViewArray,
     column: &Field,
+    csv: &Csv,
     cast: Cast,
     file: &File,
     lines: &[u64],
@@ -27,20 +33,20 @@ pub(super) fn check_against_folder(
         let text: ArrayRef = Arc::new(StringViewArray::from(vec![text]));
         cast(&text, data_type).ok()
     };
-    let is_null = |text: &str| NULLS.iter().any(|it| text.eq_ignore_ascii_case(it));
+    let word = |text: &str| if text == csv.null { Word::Mark } else { Word::of(text.as_bytes()) };
     // A folder such as `kg=heavy` or `at=2026-03` gathers values, and is none of them.
     let data_type = column.data_type();
-    if !is_null(given) && (names_a_period(given, data_type) || value(given, data_type).is_none()) {
+    if word(given) != Word::Mark
+        && (names_a_period(given, data_type) || value(given, data_type).is_none())
+    {
         return Ok(());
     }
     let agrees = |own: &str| {
         let is_equal_as =
             |it: &DataType| value(own, it).is_some_and(|own| Some(own) == value(given, it));
-        let types = [data_type.clone(), type_of(own), type_of(given)];
-        match is_null(given) {
-            true => is_null(own),
-            false => is_within(own, given) || types.iter().any(is_equal_as),
-        }
+        (word(own) != Word::Real && word(given) != Word::Real)
+            || is_respelt(own, given)
+            || [data_type.clone(), type_of(own), type_of(given)].iter().any(is_equal_as)
     };
     let mut agreed = given;
     for (own, &line) in texts.iter().zip(lines) {
@@ -58,17 +64,58 @@ pub(super) fn check_against_folder(
     Ok(())
 }
 
-/// Whether a date or a time that is kept as text, however it is written, has all numbers of a `period`
-/// that begins with its year.
-fn is_within(time: &str, period: &str) -> bool {
-    let numbers = |text: &str| -> Vec<u64> {
-        text.split(|it: char| !it.is_ascii_digit()).filter_map(|it| it.parse().ok()).collect()
+/// Whether a folder's `name` has the letters and digits of a `field`, or names a period of it.
+fn is_respelt(field: &str, name: &str) -> bool {
+    let letters = |text: &str| -> String {
+        let text = percent_decode_str(text).decode_utf8_lossy().to_lowercase();
+        text.nfkd().filter(|it| it.is_alphanumeric()).collect()
     };
-    let (own, digits) = (numbers(time), time.replace(|it: char| !it.is_ascii_digit(), ""));
-    let has_year = period.bytes().take_while(u8::is_ascii_digit).count() >= "2026".len();
-    has_year
-        && own.len() >= 3
-        && (digits.starts_with(period) || numbers(period).iter().all(|it| own.contains(it)))
+    // A number's sign and point matter.
+    let is_a_number = field.parse::<f64>().is_ok() && !is_compact_date(field);
+    match is_a_number {
+        true => name.parse::<Month>().is_ok_and(|it| field.parse() == Ok(it.number_from_month())),
+        false => letters(field) == letters(name) || is_within(field, name),
+    }
+}
+
+/// Whether a `time`, however it is written, has all numbers of a `period`. Their order is known only
+/// if both begin with the year.
+fn is_within(time: &str, period: &str) -> bool {
+    let is_of_a_time = |word: &str| ["", "T", "Z"].contains(&word) || word.parse::<Month>().is_ok();
+    let (mut own, wanted) = (numbers(time), numbers(period));
+    if wanted.is_empty() || !period.split(|it: char| !it.is_alphabetic()).all(is_of_a_time) {
+        return false;
+    } else if YEARS.contains(&wanted[0]) && own.first().is_some_and(|it| YEARS.contains(it)) {
+        return own.starts_with(&wanted);
+    }
+    wanted.iter().all(|&number| {
+        let is_its_year = |it: u64| YEARS.contains(&number) && it == number % 100;
+        let found = own.iter().position(|&it| it == number || is_its_year(it));
+        found.map(|at| own.swap_remove(at)).is_some()
+    })
+}
+
+/// Those of a date or a time, in which the name of a month counts as one.
+fn numbers(text: &str) -> Vec<u64> {
+    let runs = text.as_bytes().chunk_by(|a, b| {
+        (a.is_ascii_digit(), a.is_ascii_alphabetic())
+            == (b.is_ascii_digit(), b.is_ascii_alphabetic())
+    });
+    let parts = runs.flat_map(str::from_utf8).flat_map(|run| match is_compact_date(run) {
+        true => std::iter::once(&run[..4])
+            .chain((4..run.len()).step_by(2).map(|at| &run[at..at + 2]))
+            .collect(),
+        false => vec![run],
+    });
+    let month = |part: &str| Some(part.parse::<Month>().ok()?.number_from_month().into());
+    parts.filter_map(|part| part.parse().ok().or_else(|| month(part))).collect()
+}
+
+/// As `202603` and `20260301` are.
+fn is_compact_date(text: &str) -> bool {
+    [6, 8, 10, 12, 14].contains(&text.len())
+        && text.bytes().all(|it| it.is_ascii_digit())
+        && text[..4].parse().is_ok_and(|year| YEARS.contains(&year))
 }
 
 fn type_of(text: &str) -> DataType {
