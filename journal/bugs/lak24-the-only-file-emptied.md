@@ -9,6 +9,9 @@
 **Fix.** It is also data if no file has bytes, or if it and a file with bytes both have no extension, unless its name has a word such as `done` or `ready`.
 A list of words alone was rejected: beside `.csv` files, a mark of any name is harmless.
 
-**Cost.** Among files without extensions, a mark of an uncommon name is refused with 22P04.
+**Cost.** Among files whose names have no extension and no number, a mark of an uncommon name is refused with 22P04.
 
 **Test.** `test_lak24_…` in `tests/lake/test_csv.py`.
+
+**Second try.** A partition with only a mark held, as a filter does not narrow the listing of CSV. But `trigger` or `NO_DATA` beside `000000_0` was refused,
+and so was a load of a folder with nothing else. Now a name without a number is no data beside numbered ones, nor is a word in capitals that is alone.

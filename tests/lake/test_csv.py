@@ -714,6 +714,21 @@ def test_lak24_an_emptied_file_needs_no_twin(client, name, folder, files):
     assert_fails(client, f"SELECT count(*) FROM {name}", "22P04", files[0])
 
 
+@pytest.mark.parametrize("mark", ["load.trg", "NO_DATA", "trigger"])
+def test_lak24_a_mark_is_no_emptied_file(client, name, folder, mark):
+    folder("d=1/000000_0", b"id\n1\n")
+    for empty in ("d=1/go", f"d=1/{mark}", f"d=2/{mark}"):
+        folder(empty, b"")
+    client.execute(create(name, folder.location, "CSV"))
+    assert client.run(f"SELECT * FROM {name}").rows == [(1, 1)]
+    client.execute(f"CREATE TABLE {name}_s (id INT)")
+    load = f"COPY {name}_s FROM '{folder.location}/d=2/' (FORMAT csv, HEADER)"
+    if folder.location.startswith("s3:"):
+        assert_fails(client, load, "58P01", "no CSV files")
+    else:
+        client.execute(load)
+
+
 def test_lak25_a_folders_column_is_not_read_from_another_field(client, name, folder):
     folder("region=north/a.csv", b"Scan ID,Weight,Note\n1,5,fragile\n")
     client.execute(create(f"{name} (scan_id INT, weight INT, region TEXT)", folder.location, "CSV"))

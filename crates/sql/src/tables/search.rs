@@ -28,9 +28,10 @@ const UNFINISHED: [&str; 7] =
 const BACKUPS: [&str; 4] = ["backup", "bak", "old", "orig"];
 
 /// Words in the names of the empty files by which jobs signal.
-const MARKS: [&str; 14] = [
+const MARKS: [&str; 18] = [
     "complete",
     "completed",
+    "ctl",
     "done",
     "end",
     "eof",
@@ -40,36 +41,72 @@ const MARKS: [&str; 14] = [
     "lock",
     "marker",
     "ok",
+    "placeholder",
     "ready",
     "success",
+    "trg",
+    "trigger",
     "$folder$",
 ];
+
+/// Whether a file has the name of a job's mark, or of a folder's.
+pub fn is_named_as_a_mark(location: &str) -> bool {
+    let shape = shape_of(location);
+    shape.contains('=')
+        || shape.to_lowercase().split(['.', '_', '-']).any(|word| MARKS.contains(&word))
+}
 
 /// What the names of some CSV files with bytes look like.
 pub struct NameShapes {
     shapes: HashSet<String>,
-    all_have_extensions: bool,
+    plainest: Option<Name>,
+}
+
+/// A writer that gives its files numbers or extensions gives them to all.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Name {
+    Word,
+    Numbered,
+    WithExtension,
+}
+
+impl Name {
+    fn of(location: &str) -> Self {
+        match name_of(location) {
+            name if name.contains('.') => Self::WithExtension,
+            name if name.contains(|it: char| it.is_ascii_digit()) => Self::Numbered,
+            _ => Self::Word,
+        }
+    }
 }
 
 impl NameShapes {
-    pub fn of<'a>(locations: impl Iterator<Item = &'a str>) -> Self {
-        let shapes: HashSet<_> = locations.map(shape_of).collect();
-        Self { all_have_extensions: shapes.iter().all(|it| it.starts_with('.')), shapes }
+    pub fn of<'a>(locations: impl Iterator<Item = &'a str> + Clone) -> Self {
+        Self {
+            plainest: locations.clone().map(Name::of).min(),
+            shapes: locations.map(shape_of).collect(),
+        }
     }
 
     /// Whether an empty file is more likely one more of them than the mark of a job or of a folder.
     pub fn fit(&self, location: &str) -> bool {
-        let shape = shape_of(location);
-        let is_mark = shape.contains('=')
-            || shape.to_lowercase().split(['.', '_', '-']).any(|word| MARKS.contains(&word));
-        let is_alike = !self.all_have_extensions && !shape.starts_with('.');
-        self.shapes.contains(&shape) || (!is_mark && (self.shapes.is_empty() || is_alike))
+        let own = Name::of(location);
+        let may_be_data = match self.plainest {
+            Some(plainest) => plainest <= own && own != Name::WithExtension,
+            // Marks are mostly words in capitals, as `NO_DATA` is.
+            None => own != Name::Word || name_of(location).contains(char::is_lowercase),
+        };
+        self.shapes.contains(&shape_of(location)) || (may_be_data && !is_named_as_a_mark(location))
     }
+}
+
+fn name_of(location: &str) -> &str {
+    location.rsplit('/').next().unwrap_or_default()
 }
 
 /// What the names of one writer's files share: their extension, or else all but their digits.
 fn shape_of(location: &str) -> String {
-    let name = location.rsplit('/').next().unwrap_or_default();
+    let name = name_of(location);
     name[name.rfind('.').unwrap_or(0)..].replace(|it: char| it.is_ascii_digit(), "")
 }
 
