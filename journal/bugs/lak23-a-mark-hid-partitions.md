@@ -11,3 +11,6 @@
 **Cost.** A load reads such folders where it passed them over.
 
 **Test.** `test_lak23_…` in `tests/lake/test_csv.py`.
+
+**Second try.** Empty marks held. One that `echo` or `date` had written still hid the partitions, and was read as a header with no rows.
+Now a file that is named as a mark does not count either, so such a folder is refused.

@@ -696,6 +696,15 @@ def test_lak23_a_mark_hides_no_inferred_partition(client, name, folder):
     assert client.run(f"SELECT * FROM {name}").rows == [(1, 2)]
 
 
+@pytest.mark.parametrize("text", [b"\n", b"Sun Mar  1 09:30:00 UTC 2026\n"])
+def test_lak23_a_mark_with_bytes_does_not_stand_in_for_the_partitions(client, name, folder, text):
+    folder("_day=2/a.csv", b"id\n1\n")
+    folder("DONE", text)
+    client.execute(f"CREATE TABLE {name}_s (id INT)")
+    assert_fails(client, create(name, folder.location, "CSV"), "22P04")
+    assert_fails(client, f"COPY {name}_s FROM '{folder.location}/' (FORMAT csv, HEADER)", "42809")
+
+
 def test_lak23_a_load_of_parquet_enters_its_columns_folders(client, name, folder):
     folder("_day=2/a.parquet")
     folder("late.parquet")

@@ -17,7 +17,7 @@ use super::ddl::table_name;
 use super::footer::{self, Density, Footer};
 use super::listing::Lister;
 use super::options::Options;
-use super::search::Search;
+use super::search::{Search, is_named_as_a_mark};
 use super::{Tables, csv, hive, iceberg, schema};
 use crate::statistics;
 
@@ -222,8 +222,9 @@ pub(super) fn without_hidden_folders(
     partitioned_by: &[String],
 ) -> Vec<File> {
     let named = given.fields().iter().map(|it| it.name()).chain(partitioned_by);
-    let with_bytes = || files.iter().filter(|file| file.size.0 > 0);
-    let (counts, all) = (with_bytes().flat_map(folder_columns).counts(), with_bytes().count());
+    let data =
+        || files.iter().filter(|file| file.size.0 > 0 && !is_named_as_a_mark(&file.location));
+    let (counts, all) = (data().flat_map(folder_columns).counts(), data().count());
     let is_hidden = |name: &String| {
         name.starts_with('_')
             && counts.get(name).copied().unwrap_or(0) < all
