@@ -9,3 +9,5 @@
 **Fix.** The note is matched by name at every level, and applies only to a column that still has the integer type that Spark writes. It costs nothing.
 
 **Test.** `test_lak26_…` in `tests/lake/test_writers.py`.
+
+**Second try.** Lists, maps and months held. A list that pyarrow had cast to a fixed size gave numbers, where it had given intervals. Now every kind of list is entered.

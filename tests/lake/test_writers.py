@@ -316,3 +316,12 @@ def test_lak26_sparks_note_of_intervals_goes_by_name(client, name, folder, names
     client.execute(create(name, folder.location))
     meant = {"id": 7, "wait": dt.timedelta(hours=2), "kg": 55}
     assert client.run(f"SELECT * FROM {name}").rows == [tuple(meant[it] for it in names)]
+
+
+def test_lak26_sparks_note_holds_in_a_list_that_pyarrow_has_cast(client, name, folder):
+    waits = '{"name":"waits","type":{"type":"array","elementType":"interval hour"}}'
+    note = {"org.apache.spark.sql.parquet.row.metadata": f'{{"type":"struct","fields":[{waits}]}}'}
+    column = pa.array([[7_200_000_000]], pa.list_(pa.int64(), 1))
+    folder("a.parquet", parquet.written(pa.table({"waits": column}, metadata=note)))
+    client.execute(create(name, folder.location))
+    assert client.run(f"SELECT waits[1] FROM {name}").rows == [(dt.timedelta(hours=2),)]

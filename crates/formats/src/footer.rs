@@ -156,8 +156,14 @@ fn as_noted_by_spark(fields: &Fields, noted: &Value) -> Fields {
             }
             (Struct(fields), _) => Struct(as_noted_by_spark(fields, noted)),
             (Map(entries, is_sorted), _) => Map(as_noted(entries, noted), *is_sorted),
-            (List(item), _) => List(as_noted(item, &noted["elementType"])),
-            (LargeList(item), _) => LargeList(as_noted(item, &noted["elementType"])),
+            (
+                List(item)
+                | LargeList(item)
+                | FixedSizeList(item, _)
+                | ListView(item)
+                | LargeListView(item),
+                _,
+            ) => List(as_noted(item, &noted["elementType"])),
             _ => return field.clone(),
         };
         Arc::new(Field::clone(field).with_data_type(data_type))
