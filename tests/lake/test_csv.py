@@ -798,3 +798,10 @@ def test_led19_a_header_may_have_empty_names(client, name, write, tmp_path, text
     write(a=text)
     client.execute(create(name, tmp_path, "CSV"))
     assert client.run(f"SELECT name FROM {name}").rows == [("Ada",)]
+
+
+def test_lak27_json_is_read_as_it_is_written(client, name, write, tmp_path):
+    write(a="id,j,b\n1, [1] , [2] \n2, , \n")
+    client.execute(create(f"{name} (id INT, j JSON, b JSONB)", tmp_path, "CSV"))
+    found = client.run(f"SELECT j::text, b::text FROM {name} ORDER BY id").rows
+    assert found == [(" [1] ", "[2]"), (None, None)]

@@ -11,7 +11,7 @@ use super::folders::check_against_folder;
 use super::infer::{Candidates, keeps};
 use super::{OtherDelimiters, Record, bad_line, closing_quote, is_escape};
 use crate::scan::{Cast, Rules};
-use pivotwell_runtime::batch::batch_of;
+use pivotwell_runtime::batch::{batch_of, is_json};
 
 const SHOWN_CHARS: usize = 60;
 /// As many as PostgreSQL's protocol can count.
@@ -121,7 +121,8 @@ impl Decoder {
                     false => csv.quotes_whole_fields && !keeps_spaces && is_blank(text, csv),
                 };
                 let value = value.filter(|text| !is_null(text));
-                let value = value.map(|it| if keeps_spaces { it } else { it.trim_ascii() });
+                let is_verbatim = keeps_spaces || is_json(output.field(place).data_type());
+                let value = value.map(|it| if is_verbatim { it } else { it.trim_ascii() });
                 let value = value.map(str::from_utf8).transpose();
                 is_text &= value.is_ok();
                 texts[place].append_option(value.unwrap_or_default());
