@@ -110,6 +110,14 @@ def test_values_are_spelled_as_psql_spells_them(small):
     assert subprocess.check_output(ours) == subprocess.check_output(theirs)
 
 
+def test_cli38_a_script_may_begin_with_a_byte_order_mark(small, tmp_path):
+    script = tmp_path / "report.sql"
+    script.write_text("SELECT 1 AS a;\r\nSELECT 2 AS b;\r\n", encoding="utf-8-sig")
+    shell = [paths.PROGRAM, "sql", "--cluster", small.cluster.folder, "--format", "csv"]
+    assert subprocess.check_output([*shell, "-f", script]) == b"a\n1\nb\n2\n"
+    assert subprocess.check_output(shell, input=script.read_bytes()) == b"a\n1\nb\n2\n"
+
+
 @contextlib.contextmanager
 def cutting_proxy(address: str, after_bytes: int, silently: bool) -> Iterator[tuple[str, list]]:
     """Passes on only so much of the server's side of each connection. Lists those that it cut."""

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
 use pivotwell_coordinator::listener::ListenerConfig;
 use pivotwell_formats::storage::own_files;
@@ -63,7 +63,5 @@ impl ListenerFlags {
 
 /// The file's first line.
 pub fn read_password(file: &Path) -> Result<String> {
-    let text = std::fs::read_to_string(file);
-    let text = text.with_context(|| format!("could not read {}", file.display()))?;
-    Ok(text.lines().next().unwrap_or_default().to_owned())
+    Ok(crate::text::read_file(file)?.lines().next().unwrap_or_default().to_owned())
 }

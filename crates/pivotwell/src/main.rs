@@ -14,6 +14,7 @@ mod node;
 mod operations;
 mod shell;
 mod signals;
+mod text;
 
 use std::process::ExitCode;
 

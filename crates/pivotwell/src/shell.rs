@@ -33,6 +33,7 @@ pub use table::{harmless, table};
 
 use crate::cluster::{DEFAULT_PORT, Description};
 use crate::listeners::read_password;
+use crate::text;
 
 #[derive(Args)]
 pub struct Flags {
@@ -82,12 +83,9 @@ struct Shell {
 pub async fn run(flags: Flags) -> Result<()> {
     let scripts = match &flags.file {
         _ if !flags.command.is_empty() => Some(flags.command.clone()),
-        Some(path) if path.as_os_str() != "-" => {
-            let read = std::fs::read_to_string(path);
-            Some(vec![read.with_context(|| format!("could not read {}", path.display()))?])
-        }
+        Some(path) if path.as_os_str() != "-" => Some(vec![text::read_file(path)?]),
         None if std::io::stdin().is_terminal() => None,
-        _ => Some(vec![std::io::read_to_string(std::io::stdin()).context("could not read stdin")?]),
+        _ => Some(vec![text::read(std::io::stdin()).context("could not read stdin")?]),
     };
     let reports = match flags.progress {
         When::Terminal => std::io::stderr().is_terminal(),
