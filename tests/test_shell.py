@@ -1,6 +1,7 @@
 """`pivotwell sql` at a terminal, and over a connection that breaks."""
 
 import contextlib
+import json
 import re
 import socket
 import subprocess
@@ -108,6 +109,14 @@ def test_values_are_spelled_as_psql_spells_them(small):
     ours = [paths.PROGRAM, "sql", "--cluster", small.cluster.folder, "--format", "csv", "-c", sql]
     theirs = ["psql", small.cluster.url, "--csv", "-c", sql]
     assert subprocess.check_output(ours) == subprocess.check_output(theirs)
+
+
+def test_cli39_json_has_a_key_for_each_column(small):
+    sql = "SELECT 1 AS id, 2 AS id, 3 AS id_2, 4 AS id"
+    shell = [paths.PROGRAM, "sql", "--cluster", small.cluster.folder, "--format", "json", "-c", sql]
+    assert json.loads(subprocess.check_output(shell)) == [
+        {"id": 1, "id_3": 2, "id_2": 3, "id_4": 4}
+    ]
 
 
 def test_cli38_a_script_may_begin_with_a_byte_order_mark(small, tmp_path):

@@ -3,6 +3,7 @@
 //!
 //! A value is spelled as a PostgreSQL client would be sent it.
 
+use std::collections::HashSet;
 use std::io::Write;
 
 use anyhow::Result;
@@ -79,7 +80,7 @@ impl<W: Write> Printer<W> {
                 }
             }
         }
-        let mut cells = Cells::new(batch)?;
+        let (mut cells, keys) = (Cells::new(batch)?, distinct(&self.names()));
         for row in 0..batch.num_rows() {
             self.rows += 1;
             match self.format {
@@ -89,7 +90,7 @@ impl<W: Write> Printer<W> {
                     }
                     self.out.write_all(b"\n")?;
                 }
-                Format::Json => self.write_object(batch.schema_ref(), &mut cells, row)?,
+                Format::Json => self.write_object(batch.schema_ref(), &keys, &mut cells, row)?,
                 Format::Table => {
                     self.undrawn.push(cells.row(row));
                     if self.undrawn.len() == ROWS_A_TABLE {
@@ -141,12 +142,18 @@ impl<W: Write> Printer<W> {
         Ok(writeln!(self.out, "{drawn}")?)
     }
 
-    fn write_object(&mut self, columns: &SchemaRef, cells: &mut Cells, row: usize) -> Result<()> {
+    fn write_object(
+        &mut self,
+        columns: &SchemaRef,
+        keys: &[String],
+        cells: &mut Cells,
+        row: usize,
+    ) -> Result<()> {
         let out = &mut self.out;
         out.write_all(if self.rows == 1 { b"\n{" } else { b",\n{" })?;
         for (at, column) in columns.fields().iter().enumerate() {
             out.write_all(if at == 0 { b"" } else { b"," })?;
-            serde_json::to_writer(&mut *out, column.name())?;
+            serde_json::to_writer(&mut *out, &keys[at])?;
             out.write_all(b":")?;
             match (column.data_type(), cells.get(row, at)) {
                 (DataType::Boolean, Some(text)) => write!(out, "{}", text.starts_with('t'))?,
@@ -159,6 +166,19 @@ impl<W: Write> Printer<W> {
         }
         Ok(out.write_all(b"}")?)
     }
+}
+
+/// Readers of JSON keep one value for each key, so a second `id` becomes `id_2`.
+fn distinct(names: &[String]) -> Vec<String> {
+    let (mut taken, mut seen): (HashSet<_>, _) = (names.iter().cloned().collect(), HashSet::new());
+    let key = |name| {
+        let mut numbered = (2..).map(|number| format!("{name}_{number}"));
+        match seen.insert(name) {
+            true => String::clone(name),
+            false => numbered.find(|key| taken.insert(key.clone())).unwrap_or_default(),
+        }
+    };
+    names.iter().map(key).collect()
 }
 
 /// Each write must be of whole characters.
