@@ -12,3 +12,6 @@ So do `infinity`, `NULL` and `n/a` above numbers or dates. Leading empty fields 
 **Cost.** A header of only texts that leaves a filled column unnamed needs `('header' 'true')`. A row of leading NULLs and words still looks like a header.
 
 **Test.** `test_led19_…` in `tests/lake/test_csv.py`.
+
+**Second try.** 300 exports of pairs of ten types, with and without NULLs, and 66 files of pandas. Of headers that had been read, only `a,,c` and `null,n/a` were refused, as was meant.
+A first row of words and JSON or arrays was still lost, and now speaks for a row. One of words and intervals is not told from names such as `30 days`.

@@ -787,6 +787,8 @@ def test_lak11_a_folder_names_a_field_with_spaces_around(client, name, folder):
         ("(NULL), (2)", ""),
         ("(NULL, NULL), (1, 2)", "(a INT, b INT)"),
         ("(1, NULL, NULL), (2, 3, 4)", ""),
+        ("('Hull', ARRAY['a']), ('Leeds', ARRAY['b'])", ""),
+        ("(NULL, '[\"a\"]'::json), (2, '[]')", ""),
     ],
 )
 def test_led19_a_first_row_with_nulls_is_no_header(client, name, tmp_path, rows, columns):

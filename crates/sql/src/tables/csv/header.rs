@@ -87,7 +87,13 @@ fn sign(survey: &Survey, at: usize, declared: &Schema, csv: &Csv) -> Option<Sign
             return by_fit(cast(&text, &data_type).is_ok());
         }
     }
-    (is_figure(field) || survey.repeats_a_name).then_some(Sign::Value)
+    (is_figure(field) || is_structured(field) || survey.repeats_a_name).then_some(Sign::Value)
+}
+
+/// Whether it is JSON or an array, which are inferred as text. `[id]` is a name.
+fn is_structured(field: &str) -> bool {
+    (field.starts_with('{') && field.ends_with('}'))
+        || serde_json::from_str::<Vec<serde_json::Value>>(field).is_ok()
 }
 
 /// Whether it has more digits than letters, as numbers, times and most keys do. `q12` may well be a name.
