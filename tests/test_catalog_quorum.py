@@ -33,11 +33,16 @@ from tests.bugs.test_storage import error_of, retire, run
 SOON = "SET statement_timeout = '4s'; "
 
 
-def replicas(cluster: Cluster) -> list[str]:
-    """While the set changes, some come twice."""
+def in_catalog(cluster: Cluster, sql: str) -> list:
+    """The values of one column, from the database itself."""
     opening = psycopg.connect if cluster.postgres else sqlite3.connect
     with contextlib.closing(opening(cluster.catalog)) as catalog:
-        return sorted(name for (name,) in catalog.execute("SELECT worker FROM catalog_replicas"))
+        return [value for (value,) in catalog.execute(sql)]
+
+
+def replicas(cluster: Cluster) -> list[str]:
+    """While the set changes, some come twice."""
+    return sorted(in_catalog(cluster, "SELECT worker FROM catalog_replicas"))
 
 
 def await_replicas(cluster: Cluster, workers: list[Node]) -> None:

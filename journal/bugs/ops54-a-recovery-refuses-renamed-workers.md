@@ -13,6 +13,9 @@ Where `RECOVER` still cannot tell a later history from a trial, and the other re
 
 **What is left.** If most of a backup's disks have been replaced under new names, empty workers must still be started under the old ones, as in [ops36](ops36-a-recovery-takes-a-trials-history.md).
 
-**Cost.** To give such a history up on purpose takes a second `ACCEPT`. Trials' folders that kept `tables/disk` now pass for the cluster's if they replace most replicas, also under other names. See [ops40](ops40-a-trials-worker-has-a-replicas-name.md).
+**Cost.** To give such a history up on purpose takes a second `ACCEPT`. Trials' folders that kept `tables/disk` now pass for the cluster's if they replace most replicas. See [ops40](ops40-a-trials-worker-has-a-replicas-name.md).
 
 **Tests.** `test_ops54_…` in `tests/bugs/test_renamed_workers.py`, and `ops40_ops54_…` in `crates/replication/src/history.rs`.
+
+**An unsteady test.** `test_ops54_a_disk_speaks_…` waited for the disks to agree with each other, and they also do before the last change of the set has reached any.
+In 5 of 12 runs it killed them then, and the recovered set rightly waited for the former name. The other 7 were those in which the disks had the database's last commit, for which the test now waits.

@@ -19,7 +19,7 @@ from tests.bugs.test_recovery import (
 )
 from tests.bugs.test_storage import error_of, run
 from tests.bugs.test_trials import await_one_commit
-from tests.test_catalog_quorum import SOON, await_replicas, rename, roll_back_in_place
+from tests.test_catalog_quorum import SOON, await_replicas, in_catalog, rename, roll_back_in_place
 
 
 @pytest.fixture
@@ -145,3 +145,25 @@ def test_ops56_replicas_that_are_renamed_twice_recover_a_backup(cluster):
         await_replicas(cluster, cluster.workers)
         assert run(cluster, NUMBERS) == [(1,), (2,)]
         await_one_commit(cluster)
+
+
+def test_ops60_new_disks_may_be_renamed_as_soon_as_they_have_recovered_a_backup(cluster):
+    backup = back_up(cluster)
+    run(cluster, "INSERT INTO t VALUES (2)")
+    await_one_commit(cluster)
+    earlier = set(in_catalog(cluster, "SELECT id FROM disks"))
+    replace_catalog(cluster, backup)
+    for worker in cluster.workers:
+        (worker.dir / "tables/disk").unlink()
+    start_with(cluster, cluster.workers)
+    await_state(cluster, cluster.workers, AHEAD)
+    with cluster.connect() as connection:
+        connection.execute(RECOVER)
+        cluster.coordinator.pause()
+    kill_all(cluster)
+    assert len(set(in_catalog(cluster, "SELECT id FROM disks")) - earlier) == 3
+    rename_all(cluster)
+    start_with(cluster, cluster.workers, empty_disk=False)
+    run(cluster, "INSERT INTO t VALUES (3)")
+    await_replicas(cluster, cluster.workers)
+    assert run(cluster, NUMBERS) == [(1,), (2,), (3,)]

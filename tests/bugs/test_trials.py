@@ -29,7 +29,7 @@ from tests.bugs.test_recovery import (
     started,
 )
 from tests.bugs.test_storage import error_of, run
-from tests.test_catalog_quorum import await_replicas, rename
+from tests.test_catalog_quorum import await_replicas, in_catalog, rename
 
 
 @pytest.mark.parametrize("case", ["a failover", "a restore"])
@@ -59,9 +59,14 @@ def test_ops40_a_trials_worker_with_a_replicas_name_replaces_no_history(tmp_path
 
 
 def await_one_commit(cluster: Cluster) -> None:
-    """A quorum confirms a commit, and the other disks learn of it soon after."""
-    stamps = [it.dir / "tables/stamp" for it in cluster.workers]
-    wait_until(lambda: len({it.read_text()[:16] for it in stamps}) == 1, "all to catch up")
+    """The database has a commit first, then a quorum, and the other disks soon after."""
+
+    def have_the_last() -> bool:
+        told = {(it.dir / "tables/stamp").read_text()[:16] for it in cluster.workers}
+        (last,) = in_catalog(cluster, "SELECT max(committed) FROM epochs")
+        return told == {f"{last:016x}"}
+
+    wait_until(have_the_last, "all to catch up")
 
 
 def replace_by_tried_copies(cluster: Cluster, workers: list[Node], folder: Path) -> Path:

@@ -164,7 +164,8 @@ impl Storage {
 
     pub(super) async fn await_reconciled(&self) {
         self.0.round_wanted.notify_one();
-        let all = |it: &DiskRegistry| it.members.values().all(|it| it.reconciled || !it.live);
+        let is_done = |it: &Member| !it.live || it.reconciled && (it.is_listed || it.has_failed());
+        let all = |it: &DiskRegistry| it.members.values().all(is_done);
         self.await_disk_registry(FOR_A_ROUND, all).await;
     }
 }

@@ -343,6 +343,7 @@ impl Storage {
                     self.0.review_wanted.notify_one();
                     disk_registry.version += 1;
                 }
+                member.is_listed = manifests.disks.contains_key(disk);
                 member.retiring = manifests.is_retiring(&member.holder);
                 member.is_needed = held.contains_key(disk)
                     || set.contains(&member.holder.name)
