@@ -127,6 +127,7 @@ If there is one history and the last recovery gives no proof, the simulation now
 or if the rest of the history was forced and may be a trial's. That excuse is wider than before in one case, which is [ops41](bugs/ops41-a-rehearsed-recovery-replaces-the-catalog.md)'s cost:
 an unconfirmed first commit after a doubtful proof. A second reader found it justified, but too wide, since `may_be_a_trial` did not check that the history was forced without the replicas.
 It now does, from the disks themselves: no quorum of the catalog's set may have a commit of the forced part.
+A third reader found that this only adds a condition to the old excuse, and that the change altered no assertion of an older test.
 
 Of two bugs of the [unreleased work](unreleased-work.md), one showed here and is [sto11](bugs/sto11-small-files-move-back-and-forth.md). The drain that races its reader had been fixed with
 [run1](bugs/run1-a-reader-is-not-woken.md). Its new test in `test_takeover.py` passed ten times, and was not run without the fix.

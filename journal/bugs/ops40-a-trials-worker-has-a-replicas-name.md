@@ -40,3 +40,16 @@ Replicas that were themselves copied or renamed cannot disown a copy, since they
 That last case alone could be told, if the catalog recorded each disk's revision of copying. It was not built.
 
 **Tests.** Three more `test_ops40_…`, of which that of most replicas is expected to fail.
+
+## Copies under other names
+
+**Found by** a second reader of [ops54](ops54-a-recovery-refuses-renamed-workers.md)'s fix, which had let them speak like copies under the replicas' names.
+
+**How it showed.** Two of a trial's workers joined under their own names, on copies that had kept `tables/disk`. `RECOVER` took the trial, also beside the third replica. A standby would have taken it too.
+
+**Fix.** A copy under another name does not vouch, since the replica may have gone on under its own. Only a restored backup takes the history of such disks: at once if no replica is unheard or holds to the catalog,
+and tentatively if some are unheard.
+
+**Cost.** After an acceptance, a renaming and the loss of a disk, `RECOVER` may have to be followed by two `ACCEPT`s.
+
+**Test.** `test_ops40_nor_do_copies_of_most_replicas_under_other_names`.

@@ -29,7 +29,7 @@ from tests.bugs.test_recovery import (
     started,
 )
 from tests.bugs.test_storage import error_of, run
-from tests.test_catalog_quorum import await_replicas, in_catalog, rename
+from tests.test_catalog_quorum import SOON, await_replicas, in_catalog, rename
 
 
 @pytest.mark.parametrize("case", ["a failover", "a restore"])
@@ -120,6 +120,45 @@ def test_ops40_replicas_that_join_late_disown_what_was_recovered_from_such_a_cop
         start_with(cluster, cluster.workers)
         assert state_of(cluster, NUMBERS) == "55000"
 
+        lose_catalog(cluster, backup)
+        assert run(cluster, RECOVER) == []
+        assert run(cluster, NUMBERS) == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("third", ["there", "late"])
+def test_ops40_nor_do_copies_of_most_replicas_under_other_names(tmp_path, third):
+    with started(tmp_path, workers=3) as cluster:
+        *away, left = cluster.workers
+        run(cluster, "CREATE TABLE t WITH (copies = 3) AS SELECT 1 AS n")
+        await_replicas(cluster, cluster.workers)
+        backup = back_up(cluster)
+        run(cluster, "INSERT INTO t VALUES (2)")
+        await_one_commit(cluster)
+        kill_all(cluster)
+        trial = copy_of(backup, tmp_path / "trial", workers=2)
+        for worker in away:
+            shutil.copytree(worker.dir, trial.folder / worker.name)
+        with trial:
+            run(trial, ACCEPT)
+            for worker in trial.workers:
+                rename(worker, f"trial-{worker.name}")
+                trial.restart(worker)
+            await_replicas(trial, trial.workers)
+            run(trial, "DROP TABLE t")
+            await_one_commit(trial)
+        replace_catalog(cluster, backup)
+        start_with(cluster, [left] if third == "there" else [])
+        copies = [add_worker(cluster, it.name, it.dir) for it in trial.workers]
+        await_state(cluster, copies, AHEAD)
+        if third == "there":
+            assert "have parted" in str(error_of(cluster, RECOVER))
+        else:
+            assert state_of(cluster, SOON + RECOVER) == "57014"
+            cluster.restart(left)
+            await_workers(cluster, 3)
+            assert "may be a backup's trial" in str(error_of(cluster, RECOVER))
+        for copy in copies:
+            copy.kill()
         lose_catalog(cluster, backup)
         assert run(cluster, RECOVER) == []
         assert run(cluster, NUMBERS) == [(1,), (2,)]

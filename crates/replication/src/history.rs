@@ -63,6 +63,14 @@ impl Witness {
         }
     }
 
+    /// If its worker now has another name. The replica itself may have gone on under the old one.
+    pub fn under_another_name(self) -> Self {
+        match self {
+            Self::Moved { last, .. } => Self::Moved { last, can_vouch: false },
+            other => other,
+        }
+    }
+
     fn last_commit(self) -> Option<CommitId> {
         match self {
             Self::Unheard | Self::Empty => None,
@@ -161,10 +169,13 @@ impl History {
         let set = &catalog.set;
         let moved_on = || set.workers().filter(|it| is_moved(it) && follows(it));
         let has_a_copy_vouched = moved_on().any(|it| held(it).is_some());
-        let have_most_moved_on = origin != Origin::Same
-            && set.is_quorum(follows)
-            && moved_on().next().is_some()
-            && (has_a_copy_vouched || set.workers().all(|it| is_replaced(it) || is_unheard(it)));
+        let are_most_moved = set.is_quorum(follows) && moved_on().next().is_some();
+        let have_most_moved_on = are_most_moved
+            && match origin {
+                Origin::Same => false,
+                Origin::Standby => has_a_copy_vouched,
+                Origin::Copy => has_a_copy_vouched || set.workers().all(is_replaced),
+            };
         let has_a_deserter =
             have_most_moved_on || set.workers().any(|it| is_listed(it) && follows(it));
         let is_of_strangers = !has_a_deserter
@@ -176,7 +187,10 @@ impl History {
                 }
             };
         let was_cut_out = |it: &str| held(it).is_some() && !follows(it) && !self.set.contains(it);
-        let may_have_moved = has_a_copy_vouched && set.could_hide_a_commit(|it| !was_cut_out(it));
+        let may_have_moved = match has_a_copy_vouched {
+            true => set.could_hide_a_commit(|it| !was_cut_out(it)),
+            false => are_most_moved && set.workers().all(|it| is_replaced(it) || is_unheard(it)),
+        };
         let may_have_left = !self.was_accepted_since(catalog)
             && set.could_hide_a_commit(|it| is_replaced(it) || has_left(it));
         let is_tentative =

@@ -41,6 +41,9 @@ impl DiskRegistry {
             Some(other) if other != worker && member.live && catalog.set.contains(other) => {
                 Witness::Empty
             }
+            Some(name) if name == worker && member.holder.name != worker => {
+                Witness::of(&member.replica, true, catalog).under_another_name()
+            }
             name => Witness::of(&member.replica, name == Some(worker), catalog),
         }
     }
