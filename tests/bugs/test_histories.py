@@ -580,6 +580,25 @@ def test_ops26_workers_that_never_noticed_their_absence_vouch_for_no_backup(tmp_
         assert run(cluster, VIEW) == [(2,)]
 
 
+@pytest.mark.parametrize("disk", ["kept", pytest.param("emptied", marks=UNNOTICED)])
+def test_ops61_a_given_up_worker_proves_no_backup_beside_the_one_that_went_on(tmp_path, disk):
+    with started(tmp_path, workers=2) as cluster:
+        went_on, given_up = cluster.workers
+        run(cluster, "CREATE VIEW v AS SELECT 1")
+        await_replicas(cluster, cluster.workers)
+        backup = back_up(cluster)
+        kill_all(cluster)
+        start_with(cluster, [went_on], empty_disk=False)
+        run(cluster, ACCEPT)
+        run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
+        replace_catalog(cluster, backup)
+        cluster.restart(went_on, empty_disk=disk == "emptied")
+        start_with(cluster, [given_up, went_on])
+        state_of(cluster, RECOVER)
+        assert ask(cluster, cluster.coordinator, VIEW) != [(1,)], "an old answer"
+        assert disk == "emptied" or run(cluster, VIEW) == [(2,)]
+
+
 def test_ops29_a_retirement_that_waits_for_a_quorum_obeys_a_timeout(tmp_path):
     with started(tmp_path, workers=4) as cluster:
         await_replicas(cluster, cluster.workers)

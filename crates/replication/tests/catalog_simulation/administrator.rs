@@ -139,6 +139,9 @@ impl World {
             self.coordinators[other].unconfirmed = waiting;
         }
         self.note("accepted", (at, is_proven, forced.is_some()));
+        // Where they matter, they are destroyed below, and are judged strictly until then.
+        let absent = self.workers.iter_mut().filter(|it| !it.is_up && !do_they_matter);
+        absent.for_each(|it| it.disk.was_left_out = true);
         self.commit(at, |catalog| {
             if !is_proven {
                 catalog.give_up(seen);

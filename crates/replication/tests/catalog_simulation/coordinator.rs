@@ -429,6 +429,7 @@ impl World {
                     if is_doubtful {
                         self.write(at, |it| it.doubtfully_proven_at = it.revision);
                     }
+                    self.write_off_changes(answers.into_keys());
                     self.believe(at);
                     self.note("proven", at);
                 }

@@ -46,6 +46,7 @@ fn no_confirmed_change_is_lost_and_no_answer_is_old() {
             .for_each(|(event, count)| *totals.entry(event).or_default() += count);
     }
     println!("{seeds} seeds: {totals:#?}");
+    assert!(totals.get(world::WRITTEN_OFF).is_none_or(|it| *it <= seeds.div_ceil(20_000)));
     // Rules that refused everything would pass too.
     assert!(totals["ended with a proof"] * 10 > seeds * 7);
     for (event, least) in [("confirmed", 5), ("answered", 5), ("set changed", 1), ("recovered", 1)]
@@ -118,4 +119,11 @@ fn a_proof_that_is_not_renewed_gives_an_old_answer() {
 fn workers_that_were_given_up_and_vouch_give_an_old_answer() {
     let found = violations_with(Rules { doubts_the_absent: false, ..ALL_RULES });
     assert!(found.contains(&Violation::OldAnswer), "{found:?}");
+}
+
+#[test]
+fn ops61_only_changes_without_a_copy_are_written_off_beside_a_disk_that_was_left_out() {
+    let mut world = World::new(5_003_060, ALL_RULES);
+    assert_eq!(world.run(), Ok(()));
+    assert_eq!(world.counts[world::WRITTEN_OFF], 1);
 }

@@ -12,6 +12,7 @@ use crate::coordinator::Coordinator;
 use crate::files::Files;
 
 const STEPS: usize = 700;
+pub const WRITTEN_OFF: &str = "wrote off changes beside a disk that was left out";
 
 #[derive(Clone, Copy)]
 pub struct Rules {
@@ -97,6 +98,8 @@ pub struct Disk {
     pub copied_at: u64,
     pub was_renamed: bool,
     pub was_away: bool,
+    /// It was absent from an acceptance, which says that it is gone, and has been told nothing since.
+    pub was_left_out: bool,
 }
 
 pub struct Worker {
@@ -191,6 +194,7 @@ impl Disk {
                 self.copied_at = commit.revision;
             }
             (self.told, self.was_put_back, self.was_renamed) = (Some(commit), false, false);
+            self.was_left_out = false;
         }
     }
 
@@ -352,6 +356,25 @@ impl World {
             self.review(at);
         }
         Ok(())
+    }
+
+    /// A limit: an acceptance has left a disk out, and every copy of a change that followed is destroyed.
+    /// That disk then proves a catalog as if neither had been. Only such changes are no longer due.
+    pub fn write_off_changes(&mut self, mut witnesses: impl Iterator<Item = usize>) {
+        let is_left_out = |it: usize| {
+            let Worker { disk, replica, .. } = &self.workers[it];
+            disk.was_left_out && disk.told.is_some() && self.database.set.contains(&replica.worker)
+        };
+        if !self.is_reckless || !witnesses.any(is_left_out) {
+            return;
+        }
+        let replicas = self.workers.iter().filter_map(|it| it.disk.replica.as_ref());
+        let copies = Vec::from_iter(replicas.chain([&self.database]));
+        let is_gone = |id: &u64| copies.iter().all(|it| !it.changes.contains_key(id));
+        let gone = self.confirmed.extract_if(.., is_gone).count();
+        if gone > 0 {
+            self.note(WRITTEN_OFF, gone);
+        }
     }
 
     /// Whether a recovery from the revision `restored` has stopped at a part of the history that was
