@@ -1,11 +1,15 @@
-# ops59: a very long name bars the move to PostgreSQL (open)
+# ops59: a very long name barred the move to PostgreSQL
 
 **Found by** an independent test of the operator's tools.
 
-**How it shows.** SQLite accepts a table whose name has 6,000 bytes. Its backup cannot be restored into PostgreSQL.
+**How it showed.** SQLite accepted a table whose name had 6,000 bytes. Its backup could not be restored into PostgreSQL.
 
-**Cause.** Names have no bound, and an entry of PostgreSQL's indexes may have 2,704 bytes.
+**Cause.** Names had no bound, and an entry of PostgreSQL's indexes may have 2,704 bytes.
 
-**Fix.** None was tried, for lack of time. New names of tables, views and users need a bound.
+**Fix.** A new table or view, a worker, and a login to a cluster without users may have a name of 1,024 bytes. A longer one is 42622. Accounts already had a bound.
 
-**Test.** `test_ops59_…` in `tests/bugs/test_open_statements.py` is expected to fail.
+**Not chosen.** To cut names at 63 bytes, as PostgreSQL does. Longer ones work today, and two of them would become one.
+
+**Cost.** A longer name of an earlier version can be read, written, replaced and dropped. It must be copied to a shorter one before a move to PostgreSQL.
+
+**Tests.** `tests/bugs/test_long_names.py`.

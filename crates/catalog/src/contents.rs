@@ -15,6 +15,8 @@ use crate::{Layout, Table, UserChange, Users, View, Views};
 
 const CONFLICT: &str = "could not serialize access due to concurrent update";
 const KEYS_CONFLICT: &str = "another write added rows while the keys were checked";
+/// Names are indexed, and an entry of PostgreSQL's indexes may have 2,704 bytes.
+const MAX_NAME_BYTES: usize = 1024;
 
 /// Cheap to clone while it has no edits.
 #[derive(Clone)]
@@ -121,6 +123,15 @@ pub(crate) enum Edit {
     },
 }
 
+/// For any name that the catalog is to keep, so that it fits both kinds of database.
+pub fn check_name_length(name: &str) -> Result<()> {
+    (name.len() <= MAX_NAME_BYTES).then_some(()).ok_or_else(|| {
+        let message =
+            format!("a name may have {MAX_NAME_BYTES} bytes, and this has {}", name.len());
+        Error::new(SqlState::NAME_TOO_LONG, message)
+    })
+}
+
 /// Another transaction has changed what this one rests on.
 pub fn conflict(name: &str) -> Error {
     conflict_for(format!("Another transaction has changed \"{name}\"."))
@@ -210,11 +221,20 @@ impl Contents {
         }
     }
 
+    /// A longer name that an earlier version has accepted stays in use, and can be replaced.
+    fn check_length(&self, name: &str) -> Result<()> {
+        match self.meaning(name) {
+            Meaning::Nothing => check_name_length(name),
+            _ => Ok(()),
+        }
+    }
+
     /// After an error it may have applied a part.
     pub(crate) fn apply(&mut self, edit: &Edit) -> Result<()> {
         match edit {
             Edit::CreateTable { table, layout, replace } => {
                 let name = &table.definition.name;
+                self.check_length(name)?;
                 if self.views.contains_key(name) {
                     return Err(taken(name));
                 }
@@ -256,6 +276,7 @@ impl Contents {
             Edit::AutoAnalyze { table, wanted } => _ = self.auto_analyze.insert(*table, *wanted),
             Edit::CreateView { view, replace } => {
                 let name = &view.name;
+                self.check_length(name)?;
                 if self.tables.contains_key(name) {
                     return Err(taken(name));
                 }

@@ -48,7 +48,7 @@ use cached::Cached;
 use database::{Database, Durability, Row, ToValue, Transaction, Value};
 
 pub use backup::{back_up, restore};
-pub use contents::{Contents, Written, conflict, is_conflict, keys_conflict};
+pub use contents::{Contents, Written, check_name_length, conflict, is_conflict, keys_conflict};
 pub use counts::{Count, Health};
 pub use database::address::has_password;
 pub use database::{PATIENCE, Period, hurry_this_thread, missing_commit, unproven};

@@ -11,7 +11,9 @@ mod token;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use pivotwell_catalog::{Author, Catalog, PATIENCE, User, UserChange, UserOptions, Users};
+use pivotwell_catalog::{
+    Author, Catalog, PATIENCE, User, UserChange, UserOptions, Users, check_name_length,
+};
 use pivotwell_protocol::{Error, Identity, Result, SqlState};
 
 use crate::blocking::blocking;
@@ -133,6 +135,7 @@ impl Logins {
     pub async fn challenge(&self, peer: Peer, name: &str) -> Result<Challenge> {
         let users = self.users_for(peer).await?;
         if users.is_empty() {
+            check_name_length(name)?;
             return Ok(Challenge::Waived(Identity::trusted(name)));
         }
         let decoy = Verifier::decoy(&users.decoy_key, name);

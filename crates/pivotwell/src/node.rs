@@ -81,10 +81,14 @@ pub struct CoordinatorFlags {
     node: NodeFlags,
 }
 
+fn parse_worker_name(name: &str) -> pivotwell_protocol::Result<String> {
+    pivotwell_catalog::check_name_length(name).map(|()| name.to_owned())
+}
+
 #[derive(Args)]
 pub struct WorkerFlags {
     /// Its name in system.workers, unique in the cluster. [default: the host's name and the port]
-    #[arg(long, env = "PIVOTWELL_NAME")]
+    #[arg(long, env = "PIVOTWELL_NAME", value_parser = parse_worker_name)]
     name: Option<String>,
     /// Its rack or its machine. The copies of a stored file go to different zones. [default: a zone
     /// of its own]
