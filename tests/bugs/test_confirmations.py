@@ -66,6 +66,89 @@ def test_sto3_two_jobs_that_move_a_relation_move_its_rows_once(tmp_path, kind):
         assert run(cluster, "SELECT n FROM v") == [(2,)]
 
 
+@pytest.fixture(scope="module")
+def shared(tmp_path_factory):
+    files = tmp_path_factory.mktemp("files")
+    with Cluster(tmp_path_factory.mktemp("cluster"), [files], 2, 1, "256MiB") as cluster:
+        yield cluster, files
+
+
+def end_around_a_change(shared, before: str, change: str, after: str) -> str | None:
+    """The SQLSTATE of a transaction in the middle of which another session makes a `change`."""
+    cluster, files = shared
+    with cluster.connect() as own, cluster.connect() as other:
+        other.execute("CREATE OR REPLACE TABLE t AS SELECT generate_series(1, 3) AS n")
+        other.execute("CREATE OR REPLACE TABLE archive (n int)")
+        own.execute(f"BEGIN; {before}".replace("FILES", str(files)))
+        other.execute(change)
+        try:
+            own.execute(f"{after}; COMMIT".replace("FILES", str(files)))
+        except psycopg.Error as error:
+            assert other.execute("SELECT max(n) FROM t").fetchone() == (4,)
+            return error.sqlstate
+        return None
+
+
+INSERT, DROP = "INSERT INTO t VALUES (4)", "DROP TABLE t"
+
+
+@pytest.mark.parametrize(
+    "before, change, after",
+    [
+        ("COPY t TO 'FILES/a.csv'", INSERT, DROP),
+        ("COPY t TO 'FILES/b.csv'", INSERT, "SELECT count(*) FROM t; DROP TABLE IF EXISTS t"),
+        ("SELECT * FROM t", INSERT, "CREATE OR REPLACE TABLE t (n int)"),
+        ("SELECT * FROM t", "CREATE OR REPLACE TABLE t AS SELECT 4 AS n", DROP),
+        ("SELECT sum(n) FROM t", INSERT, f"{DROP}; CREATE TABLE t (n int)"),
+        ("SELECT n FROM t WHERE n > 2", INSERT, f"SELECT n FROM t WHERE n <= 2; {DROP}"),
+        ("SELECT array_agg(n) FROM t", INSERT, f"SELECT count(*) FROM t; {DROP}"),
+        ("DECLARE c CURSOR FOR SELECT * FROM t", INSERT, f"FETCH ALL c; {DROP}"),
+        ("SAVEPOINT s; SELECT * FROM t; ROLLBACK TO s", INSERT, DROP),
+        ("CREATE VIEW v AS SELECT * FROM t; SELECT * FROM v", INSERT, f"{DROP} CASCADE"),
+        ("SELECT count(*) FROM t", INSERT, f"ANALYZE t; {DROP}"),
+    ],
+)
+def test_sto14_a_drop_takes_no_row_that_an_earlier_query_missed(shared, before, change, after):
+    assert end_around_a_change(shared, before, change, after) == "40001"
+
+
+@pytest.mark.parametrize(
+    "before, change, after",
+    [
+        ("SELECT * FROM t", INSERT, "INSERT INTO t VALUES (5); DROP TABLE archive"),
+        ("SELECT * FROM t", INSERT, f"SELECT * FROM t; {DROP}"),
+        (
+            "SELECT * FROM t",
+            INSERT,
+            f"SAVEPOINT s; {DROP}; ROLLBACK TO s; INSERT INTO t VALUES (5)",
+        ),
+        (
+            "SELECT * FROM t",
+            DROP,
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (n int); SELECT * FROM t",
+        ),
+        ("SELECT * FROM t", "INSERT INTO archive VALUES (4)", DROP),
+        ("SELECT count(*) FROM t", INSERT, f"INSERT INTO archive SELECT * FROM t; {DROP}"),
+        ("SELECT EXISTS (SELECT * FROM t)", INSERT, f"COPY t TO 'FILES/c.csv'; {DROP}"),
+        ("SELECT * FROM t LIMIT 0", INSERT, "CREATE OR REPLACE TABLE t AS SELECT * FROM t"),
+        ("ANALYZE t; EXPLAIN SELECT * FROM t", INSERT, DROP),
+    ],
+)
+def test_sto14_a_transaction_that_misses_no_row_commits(shared, before, change, after):
+    assert end_around_a_change(shared, before, change, after) is None
+
+
+def test_sto14_the_last_statement_of_a_pipeline_rests_on_its_queries(shared):
+    cluster, _ = shared
+    with cluster.connect() as own, cluster.connect() as other:
+        other.execute("CREATE OR REPLACE TABLE t AS SELECT 1 AS n")
+        with pytest.raises(psycopg.errors.SerializationFailure), own.pipeline():
+            assert own.execute("SELECT * FROM t").fetchall() == [(1,)]
+            other.execute(INSERT)
+            own.execute(DROP)
+        assert other.execute("SELECT count(*) FROM t").fetchone() == (2,)
+
+
 def await_deletions(cluster: Cluster) -> None:
     """Returns once a table that is dropped now has lost its file."""
     before = set(disks.copy_counts(cluster.workers))

@@ -67,7 +67,7 @@ pub use replica_records::{ReplicaContents, ReplicaRecord};
 pub use replica_set::RecordedSet;
 pub use statistics::{ColumnStatistics, Statistics};
 pub use tables::{Table, TableDefinition, duplicate_table};
-pub use uncommitted::{Commit, KeysInDoubt, Removal, Scope};
+pub use uncommitted::{Commit, KeysInDoubt, QueryReads, Reading, Removal, Scope};
 pub use users::{Author, PUBLIC, Readable, User, UserChange, UserOptions, Users};
 pub use views::{Reads, View, Views};
 

@@ -6,12 +6,13 @@
 //!
 //! - Its author still has the right to make them.
 //! - Each name that it changes still stands for what the transaction saw.
-//! - A table that it drops or replaces has gained no rows since then, or since a write of the
-//!   transaction read it. Otherwise confirmed rows would go that it never saw.
+//! - A table that it drops or replaces has gained no rows since then, or since a write or a
+//!   [query](reads) of the transaction read it. Otherwise confirmed rows would go that it never saw.
 //! - A table that it replaces without naming `copies` has no more of them than the new one.
 //! - A table with keys has gained no rows since they were checked.
 
 mod keys;
+mod reads;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 use pivotwell_protocol::{Error, QueryId, Result, Term, WriteId, WrittenFile};
 
 pub use self::keys::KeysInDoubt;
+pub use self::reads::{QueryReads, Reading};
 use crate::contents::{Contents, Edit, Meaning, Written, conflict, conflict_for, is_conflict};
 use crate::manifests::{
     Checked, check_disks, has_more_copies, has_rows_since, revise_in, save_written,
@@ -29,6 +31,7 @@ use crate::{Author, Catalog, Table, Transaction, UserChange};
 pub(crate) struct Uncommitted {
     scope: Scope,
     edits: Vec<Edit>,
+    query_reads: QueryReads,
     /// What had committed when it last looked, and that with the edits. `None` while it has none.
     shown: Option<(Contents, Contents)>,
     /// How often the catalog had been recovered when it began.
@@ -165,6 +168,7 @@ impl Catalog {
         let uncommitted = Uncommitted {
             scope,
             edits: Vec::new(),
+            query_reads: QueryReads::default(),
             shown: None,
             recoveries,
             turn: None,
@@ -382,6 +386,7 @@ impl Catalog {
         commit.author.iter().try_for_each(|it| it.check(&before.users, &uncommitted.edits))?;
         let after = uncommitted.replay(before.clone())?;
         uncommitted.check_rows(db, &after)?;
+        uncommitted.check_query_reads(db, &before, &after)?;
         uncommitted.check_copies(db)?;
         check_disks(db, &commit.writes, commit.files.values().flatten())?;
         crate::tables::save(db, &before.tables, &after.tables)?;

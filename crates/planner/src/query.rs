@@ -224,6 +224,45 @@ pub struct ListedFile {
 }
 
 impl Query {
+    /// Whether its answer is known to be at most one row, which collects no others.
+    pub fn is_summary(&self) -> bool {
+        let mut relations = vec![&self.root];
+        while let Some(relation) = relations.pop() {
+            use Relation::*;
+            match relation {
+                Aggregate { aggregate, .. }
+                    if aggregate.keys.is_empty() && aggregate.sets.is_none() =>
+                {
+                    if !aggregate.calls.iter().all(|it| it.is_bounded) {
+                        return false;
+                    }
+                }
+                Limit { fetch: Some(0 | 1), .. } => {}
+                Union { inputs, .. } if inputs.len() <= 1 => relations.extend(inputs),
+                Filter { input, .. } | Project { input, .. } | Sort { input, .. } => {
+                    relations.push(input)
+                }
+                Limit { input, .. } => relations.push(input),
+                Join {
+                    kind: JoinType::Semi | JoinType::Anti | JoinType::Mark(_), left, ..
+                } => relations.push(left),
+                Join { left, right, .. } => relations.extend([&**left, right]),
+                Scan { table, .. } => {
+                    // The one row that a query without `FROM` reads.
+                    let is_constant = |it: &ListedFile| {
+                        it.file.stored.is_none() && matches!(it.row_groups[..], [(Rows(1), _)])
+                    };
+                    if !matches!(&self.tables[table.index()].files[..], [only] if is_constant(only))
+                    {
+                        return false;
+                    }
+                }
+                _ => return false,
+            }
+        }
+        true
+    }
+
     /// Whether every run of it yields the same rows, in some order.
     pub fn is_repeatable(&self) -> bool {
         let mut relations = Vec::from_iter(self.shared.iter().chain([&self.root]));

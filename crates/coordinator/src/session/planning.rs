@@ -1,6 +1,7 @@
 //! A session's side of a [job](super::jobs): it lends the statement a sandbox, answers its calls on a
 //! planning thread, and takes its result. Dropping any future in here kills the sandbox.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -8,7 +9,7 @@ use arrow::datatypes::SchemaRef;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentSchema;
-use pivotwell_catalog::{Change, Reads};
+use pivotwell_catalog::{Change, Reading, Reads};
 use pivotwell_dialect::barrier::conceal;
 use pivotwell_protocol::{Error, Identity, QueryId, Result, SqlState};
 use pivotwell_sql::lower::Lowered;
@@ -23,7 +24,7 @@ use super::answer::Source;
 use super::history::{Record, abandoned};
 use super::jobs::{Inputs, Job, NewTable, Report, SentWrite, Task};
 use super::pg_catalog::Assignment;
-use super::statement::Place;
+use super::statement::{Command, Place};
 use super::transaction::Snapshot;
 use super::writes::Writing;
 use super::{Engine, Statement};
@@ -204,10 +205,14 @@ impl Planning {
         finish: impl FnOnce(Lowered, SchemaRef) -> Result<U> + Send + 'static,
     ) -> Result<U> {
         let (snapshot, catalog) = (self.snapshot.clone(), self.engine.catalog().clone());
+        let inputs = self.inputs.clone();
         let restore = move |(query, SentSchema(schema)): (SentQuery, _), tables: &TableServer| {
             let lowered = tables.restore(query)?;
             let checked = snapshot.iter().try_for_each(|it| it.check(&catalog, &tables.read()));
             checked.map_err(|it| if lowered.outline.is_some() { conceal(it, None) } else { it })?;
+            if !matches!(inputs.statement.command, Command::Explain { .. }) {
+                tables.note_query(reading(&inputs, &lowered));
+            }
             finish(lowered, schema)
         };
         self.run(Task::Lower, restore).await
@@ -232,6 +237,14 @@ impl Planning {
         conversation.tables.listings.clone_from(&self.listings);
         Conversation { planning: Some(self), ..conversation }
     }
+}
+
+fn reading(Inputs { statement, parameters, .. }: &Inputs, lowered: &Lowered) -> Reading {
+    if lowered.query.is_summary() {
+        return Reading::Summary;
+    }
+    let hash = || BuildHasherDefault::<DefaultHasher>::new().hash_one(&statement.text);
+    Reading::Rows { fingerprint: parameters.is_empty().then(hash) }
 }
 
 impl Conversation {

@@ -38,7 +38,11 @@ impl Session {
     pub(super) async fn rows_of(&self, sql: &str, text: &str) -> Result<Vec<RecordBatch>> {
         let query = self.parse(sql).await?.pop();
         let query = query.ok_or_else(|| Error::internal("a query is empty"))?;
-        let (mut answer, mut batches) = (self.query(&query, text, Vec::new()).await?, Vec::new());
+        // No client gets these rows, so the transaction does not rest on them.
+        let reads = self.tables().catalog().query_reads();
+        let answer = self.query(&query, text, Vec::new()).await;
+        self.tables().catalog().set_query_reads(reads);
+        let (mut answer, mut batches) = (answer?, Vec::new());
         while let Some(batch) = answer.next(u64::MAX).await? {
             batches.push(batch);
         }

@@ -56,7 +56,9 @@ impl Session {
             tries += 1;
             if let Some(transaction) = self.transaction.as_mut().filter(|_| is_alone) {
                 transaction.kind = Kind::Statement;
+                let reads = transaction.tables.catalog().query_reads();
                 transaction.tables = self.engine.tables.begin(Scope::Statement);
+                transaction.tables.catalog().set_query_reads(reads);
                 transaction.writes.clear();
             }
             self.assignments = Default::default();

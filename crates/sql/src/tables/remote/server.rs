@@ -10,7 +10,7 @@ use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use pivotwell_catalog::encoding::SentBatch;
-use pivotwell_catalog::{Layout, Statistics, Table, Users, Views};
+use pivotwell_catalog::{Layout, Reading, Statistics, Table, Users, Views};
 use pivotwell_dialect::to_error;
 use pivotwell_formats::scan::Rules;
 use pivotwell_planner::query::ListedFile;
@@ -43,6 +43,8 @@ pub struct TableServer {
     reader: Arc<Identity>,
     grown_before: u64,
     pinned: Vec<PinnedTable>,
+    /// The catalog's revision before the first was pinned.
+    pinned_as_of: Option<u64>,
     /// The names that were pinned last, each with the id of the table that it had, until they are checked.
     pinned_last: Vec<(String, Option<i64>)>,
     /// The names of those whose files have been selected from.
@@ -65,6 +67,7 @@ impl TableServer {
             reader: Arc::new(reader),
             grown_before,
             pinned,
+            pinned_as_of: None,
             pinned_last: Vec::new(),
             listed: HashSet::new(),
             lists,
@@ -146,6 +149,12 @@ impl TableServer {
         self.pinned.iter().map(PinnedTable::table).filter(|it| it.id != NAMELESS).cloned().collect()
     }
 
+    /// Tells the transaction that a query is about to read those tables.
+    pub fn note_query(&self, reading: Reading) {
+        let tables = self.pinned.iter().map(|it| &**it.table());
+        self.tables.catalog().note_query(tables, reading, self.pinned_as_of.unwrap_or_default());
+    }
+
     /// The table that the statement was last given to write to.
     pub fn written(&self) -> Result<Arc<Table>> {
         self.written.clone().ok_or_else(|| Error::internal("no table was to be written to"))
@@ -171,6 +180,7 @@ impl TableServer {
 
     /// Names that are no tables are passed over.
     async fn pin(&mut self, names: &[String], sent: &mut Sent) -> Result<Vec<Pin>> {
+        self.pinned_as_of.get_or_insert(self.tables.catalog().revision());
         let pinned = self.tables.pin_named(names).await?;
         let ids: HashMap<_, _> = pinned.iter().map(|it| (it.name(), it.table().id)).collect();
         self.pinned_last = names.iter().map(|it| (it.clone(), ids.get(&**it).copied())).collect();
