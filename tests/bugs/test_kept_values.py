@@ -3,11 +3,12 @@
 import subprocess
 
 import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from harness import flight, paths
 from harness.cluster import Cluster
-from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, ours, referee, servers
 from tests.test_postgres import Wire
 
@@ -50,10 +51,36 @@ def test_cli7_a_bound_text_with_a_nul_is_refused(cluster, value):
         cursor.execute("SELECT ?", [value])
 
 
-@known_issue("cli37: a text with a NUL reaches a client that cuts it", fails_with="DID NOT RAISE")
-def test_cli37_no_text_with_a_nul_reaches_a_postgresql_client(ours):
-    with pytest.raises(psycopg.Error):
-        ours.execute(r"SELECT U&'LHR\0000lost'")
+def test_cli37_a_constant_cannot_name_a_nul(ours, referee):
+    for connection in ours, referee:
+        with pytest.raises(psycopg.errors.SyntaxError, match="invalid Unicode escape value"):
+            connection.execute(r"SELECT U&'LHR\0000lost'")
+
+
+def test_cli37_a_files_text_with_a_nul_is_neither_stored_nor_sent_to_be_cut(tmp_path):
+    texts = ["LHR\0lost", "AMS"]
+    pq.write_table(pa.table({"t": texts, "l": [[it] for it in texts]}), tmp_path / "f.parquet")
+    with Cluster(tmp_path / "cluster", [tmp_path], 2, 1, "256MiB") as cluster:
+        db = cluster.connect()
+        db.execute(f"CREATE EXTERNAL TABLE f STORED AS PARQUET LOCATION '{tmp_path}/f.parquet'")
+        db.execute("CREATE TABLE kept (t text, l text[])")
+        for sql in [
+            f"COPY kept FROM '{tmp_path}/f.parquet'",
+            "INSERT INTO kept (l) SELECT l FROM f",
+            "CREATE TABLE made AS SELECT t FROM f",
+            "SELECT t FROM f",
+            "SELECT l FROM f",
+            "SELECT (t, 1) FROM f",
+        ]:
+            with pytest.raises(psycopg.errors.CharacterNotInRepertoire):
+                db.execute(sql)
+        db.execute("INSERT INTO kept SELECT * FROM f WHERE t = 'AMS'")
+        db.execute(r"INSERT INTO kept (t) SELECT regexp_replace(t, '\x00', '', 'g') FROM f")
+        kept = db.execute("SELECT t FROM kept ORDER BY t").fetchall()
+        assert kept == [("AMS",), ("AMS",), ("LHRlost",)]
+        with flight.connect(cluster) as connection, connection.cursor() as cursor:
+            cursor.execute("SELECT max(t) FROM f")
+            assert cursor.fetchall() == [(texts[0],)]
 
 
 def test_gap5_postgresql_loads_all_of_the_shells_csv(cluster, referee):

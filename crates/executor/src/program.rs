@@ -83,6 +83,8 @@ pub struct Writing {
     pub target: Target,
     /// That of the files.
     pub schema: SchemaRef,
+    /// A text with a NUL is an error. Not so in a merge, since earlier versions stored such texts.
+    pub refuses_nul: bool,
     /// The result's one column, which describes them.
     pub files: ColumnId,
 }
@@ -239,8 +241,14 @@ impl Program {
     }
 
     /// Returns the schema that the result has from now on.
-    pub fn write_to(&mut self, target: Target, schema: SchemaRef) -> Result<SchemaRef> {
-        let writing = Writing { target, schema, files: self.add_column(WRITTEN_FILE)? };
+    pub fn write_to(
+        &mut self,
+        target: Target,
+        schema: SchemaRef,
+        refuses_nul: bool,
+    ) -> Result<SchemaRef> {
+        let writing =
+            Writing { target, schema, refuses_nul, files: self.add_column(WRITTEN_FILE)? };
         self.encoded.writing = Some(wire::encode_writing(&writing)?);
         let files = self.writing.insert(writing).files;
         self.schema(&[files])

@@ -33,6 +33,7 @@ use crate::intervals::Form;
 use pivotwell_runtime::batch::cast_strictly;
 use pivotwell_runtime::disk::unwritable;
 use pivotwell_runtime::failure::raise;
+use pivotwell_runtime::nul_bytes::check_no_nul;
 use pivotwell_runtime::pace::Pace;
 
 /// The type of the one column of the result.
@@ -92,6 +93,7 @@ pub trait Draft: Write + Send {
 pub async fn write_files(
     mut batches: SendableRecordBatchStream,
     schema: SchemaRef,
+    refuses_nul: bool,
     destination: Arc<dyn Destination>,
     print: Print,
     result: SchemaRef,
@@ -107,8 +109,12 @@ pub async fn write_files(
         if batch.num_rows() == 0 {
             continue;
         }
+        let batch = named(batch, &schema)?;
+        if refuses_nul {
+            check_no_nul(&batch, &schema).map_err(|error| raise(Failure::Query(error)))?;
+        }
         let mut writer = open.take().map_or_else(begin, Ok)?;
-        writer.append(&named(batch, &schema)?, &reservation)?;
+        writer.append(&batch, &reservation)?;
         if writer.bytes_written() < LARGEST_FILE_BYTES
             && writer.footer_bytes() < LARGEST_FOOTER_BYTES
         {

@@ -9,6 +9,7 @@ pub mod hash;
 pub mod holdings;
 pub mod hot_keys;
 pub mod meter;
+pub mod nul_bytes;
 pub mod nulls;
 pub mod numerics;
 pub mod pace;

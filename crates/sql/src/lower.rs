@@ -70,8 +70,9 @@ impl Lowered {
         mut self,
         target: Target,
         schema: SchemaRef,
+        refuses_nul: bool,
     ) -> pivotwell_protocol::Result<Self> {
-        let result = self.program.write_to(target, schema);
+        let result = self.program.write_to(target, schema, refuses_nul);
         let schema = result.map_err(to_error)?;
         self.query.filing.get_or_insert(Filing::AFileASlice);
         Ok(Self { schema, ..self })

@@ -16,6 +16,7 @@ use pivotwell_calendar::{Interval, Zone, days_of, micros_of, print};
 use pivotwell_dialect::{BaseType, SqlType, to_error};
 use pivotwell_protocol::{Error, Result, SqlState};
 use pivotwell_runtime::batch::{cast_strictly, change_deeply, is_json};
+use pivotwell_runtime::nul_bytes::check_no_nul;
 use pivotwell_runtime::numerics::{self, is_plain_numeric};
 
 use super::types::{EPOCH_DAYS, Format, MICROS_PER_DAY, column_types, list_element, postgres_type};
@@ -32,6 +33,7 @@ impl RowEncoder {
             let actual = batch.schema();
             return Err(Error::internal(format!("a query planned as ({told}) yields ({actual})")));
         }
+        check_no_nul(batch, told)?;
         let columns = batch.columns().iter().zip(told.fields()).zip(formats);
         let columns =
             columns.map(|((array, field), format)| Column::of_field(array, field, *format));

@@ -208,7 +208,9 @@ impl Writer {
         let write = self.interrupt.guard(beginning).await?;
         let mut files = Vec::new();
         if let Some(rows) = rows {
-            let rows = rows.writing(write.target(), file_schema(&table.schema, &layout))?;
+            let are_new = !matches!(change, Change::Merge { .. });
+            let rows =
+                rows.writing(write.target(), file_schema(&table.schema, &layout), are_new)?;
             let is_of_use =
                 self.tables.catalog().has_several_statements() && rows.query.is_repeatable();
             *repeatable = is_of_use.then(|| rows.clone());

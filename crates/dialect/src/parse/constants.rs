@@ -15,6 +15,9 @@ pub fn join_constants(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> 
     let mut has_options = false;
     for mut token in tokens {
         if let Token::UnicodeStringLiteral(text) = &mut token.token {
+            if text.contains('\0') {
+                return Err(syntax_error("invalid Unicode escape value".into(), token.span));
+            }
             token.token = Token::EscapedStringLiteral(std::mem::take(text));
         }
         let (last, span) = (kept.last_mut().map(|last| &mut last.token), token.span);

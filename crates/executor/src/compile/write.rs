@@ -19,7 +19,7 @@ pub type Destinations = dyn Fn(&Target) -> Result<Arc<dyn Destination>> + Send +
 pub(super) fn if_asked(rows: Plan, sink: &Sink, task_env: &TaskEnv) -> Result<(Plan, Sink)> {
     let program = &task_env.program;
     let writing = program.writing().filter(|_| sink.layout == Layout::Result);
-    let Some(Writing { target, schema, files }) = writing.cloned() else {
+    let Some(Writing { target, schema, refuses_nul, files }) = writing.cloned() else {
         return Ok((rows, sink.clone()));
     };
     let destination = (task_env.destinations)(&target)?;
@@ -27,7 +27,7 @@ pub(super) fn if_asked(rows: Plan, sink: &Sink, task_env: &TaskEnv) -> Result<(P
     let yielded = result.clone();
     let exec = StreamExec::new("WriteExec", rows, move |batches, context| {
         let (schema, destination, result) = (schema.clone(), destination.clone(), result.clone());
-        write_files(batches, schema, destination, crate::print::print, result, context)
+        write_files(batches, schema, refuses_nul, destination, crate::print::print, result, context)
             .into_stream()
             .boxed()
     });

@@ -38,7 +38,7 @@ pub(super) struct Encoded {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct EncodedWriting(Target, Vec<u8>, ColumnId);
+pub(super) struct EncodedWriting(Target, Vec<u8>, bool, ColumnId);
 
 /// The last piece is the root. A placeholder in a piece is the position of an earlier piece.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -164,15 +164,20 @@ pub(super) fn decode_table(encoded: &EncodedTable) -> Result<Table> {
 }
 
 pub(super) fn encode_writing(
-    Writing { target, schema, files }: &Writing,
+    Writing { target, schema, refuses_nul, files }: &Writing,
 ) -> Result<EncodedWriting> {
-    Ok(EncodedWriting(target.clone(), encode_schema(schema)?, *files))
+    Ok(EncodedWriting(target.clone(), encode_schema(schema)?, *refuses_nul, *files))
 }
 
 pub(super) fn decode_writing(
-    EncodedWriting(target, schema, files): &EncodedWriting,
+    EncodedWriting(target, schema, refuses_nul, files): &EncodedWriting,
 ) -> Result<Writing> {
-    Ok(Writing { target: target.clone(), schema: decode_schema(schema)?, files: *files })
+    Ok(Writing {
+        target: target.clone(),
+        schema: decode_schema(schema)?,
+        refuses_nul: *refuses_nul,
+        files: *files,
+    })
 }
 
 fn encode_schema(schema: &Schema) -> Result<Vec<u8>> {
