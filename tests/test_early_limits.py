@@ -304,6 +304,25 @@ def test_run16_pivots_change_no_row_of_a_suspended_recursion(ours, referee, sql)
     assert ours.execute(sql).fetchall() == referee.execute(sql).fetchall()
 
 
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "(SELECT n FROM r WHERE EXISTS (SELECT FROM stops WHERE a = n)) s",
+        "(SELECT n FROM r JOIN stops ON a = n) s",
+        "(SELECT n FROM r JOIN stops ON a = n LIMIT 150) s",
+    ],
+)
+def test_run21_a_page_of_a_joined_recursion_has_its_own_rounds(ours, rows):
+    ours.execute("""SET statement_timeout = '60s'; CREATE TABLE IF NOT EXISTS stops AS
+        SELECT a, a * 37 % 90 AS b FROM generate_series(0, 299) a; ANALYZE stops""")
+    lookup = "LATERAL (SELECT b FROM stops WHERE a <= n ORDER BY a DESC LIMIT 1) z"
+    for skip in 0, 9:
+        sql = f"{ENDLESS} SELECT n, b FROM {rows} LEFT JOIN {lookup} ON true LIMIT 9 OFFSET {skip}"
+        assert ours.execute(sql).fetchall() == [
+            (n, n * 37 % 90) for n in range(skip + 1, skip + 10)
+        ]
+
+
 def test_run16_a_limit_that_is_read_twice_ends_a_recursion_beside_random_rows(ours, large):
     ours.execute("SET statement_timeout = '60s'")
     rows = ours.execute(f"""{ENDLESS}, first AS (

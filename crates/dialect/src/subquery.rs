@@ -7,7 +7,7 @@ mod domain;
 mod items;
 mod lift;
 mod quantified;
-mod rounds;
+pub mod rounds;
 mod scalar;
 
 use std::mem;
@@ -518,7 +518,7 @@ fn refers_to(plan: &LogicalPlan, schema: &DFSchema) -> bool {
 }
 
 /// Every outer reference in the subqueries of `expr`, at any depth.
-fn references_within(expr: &Expr) -> Result<Vec<Column>> {
+pub fn references_within(expr: &Expr) -> Result<Vec<Column>> {
     use datafusion::common::tree_node::TreeNodeRecursion::Continue;
     let mut found = vec![];
     expr.apply(|part| {

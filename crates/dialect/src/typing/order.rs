@@ -30,6 +30,7 @@ use crate::barrier::hidden_view;
 use crate::effects::is_fallible;
 use crate::functions::{ROUND_NUMBER, ROW_ID};
 use crate::names::numbered;
+use crate::subquery::rounds::restores_rounds;
 use crate::subquery::{is_outer, is_subquery};
 use crate::with::computed_once;
 
@@ -223,6 +224,7 @@ pub fn reads_rounds(plan: &LogicalPlan) -> bool {
     match plan {
         _ if computed_once(plan).is_some() => false,
         LogicalPlan::RecursiveQuery(_) => true,
+        LogicalPlan::Sort(sort) => restores_rounds(sort) && reads_rounds(&sort.input),
         LogicalPlan::Join(join) => {
             let [left, right] = leading_sides(join);
             left && reads_rounds(&join.left) || right && reads_rounds(&join.right)
@@ -357,7 +359,7 @@ fn with_keys(plan: LogicalPlan, mut search: Search) -> Result<(LogicalPlan, Vec<
             let number = named(number, &key_name(&recursion.schema, 0));
             Ok(by_last_column(extend(plan, vec![number])?, true))
         }
-        LogicalPlan::Sort(sort) if !is_joined => {
+        LogicalPlan::Sort(sort) if !is_joined || reads_rounds(&plan) => {
             let (input, keys) = as_columns(take(sort.input), sort.expr)?;
             Ok((LogicalPlan::Sort(Sort { expr: keys.clone(), input: input.into(), ..sort }), keys))
         }
