@@ -3,9 +3,9 @@
 import pytest
 
 from tests.bugs import known_issue
-from tests.bugs.test_sql import agree, ours, referee, servers
+from tests.bugs.test_sql import agree, both_refuse, ours, referee, servers
 
-__all__ = ["agree", "ours", "referee", "servers"]
+__all__ = ["agree", "both_refuse", "ours", "referee", "servers"]
 
 NOTES = "(VALUES (1, '1', 2), (2, '2', 1), (3, 'n/a', 0)) notes (note, ref, qty)"
 PLANS = """(SELECT id, id::text AS name, id * 1.25 AS price, id * interval '1 day' AS step,
@@ -41,9 +41,24 @@ def test_gap10_a_column_can_be_called_interval(agree):
     agree('SELECT interval, 2 FROM (SELECT 1 AS "interval") s')
 
 
-@known_issue("sql28: a subquery meets rows that a sorted limit drops", fails_with="22P02")
-def test_sql28_a_subquery_meets_only_the_rows_of_a_sorted_limit(agree):
-    agree(f"SELECT (SELECT max(a) FROM t WHERE id = ref::int) FROM {NOTES} ORDER BY note LIMIT 2")
+@pytest.mark.parametrize(
+    "item",
+    [
+        "(SELECT max(a) FROM t WHERE id = ref::int)",
+        "(SELECT sum(id) / qty FROM t WHERE id = note)",
+        "(SELECT id FROM t WHERE id = 1 OR qty = 0)",
+        "(SELECT count(*) FROM t WHERE a IN (SELECT a FROM t WHERE id = ref::int))",
+    ],
+)
+def test_sql28_a_subquery_meets_only_the_rows_of_a_sorted_limit(agree, item):
+    agree(f"SELECT {item} FROM {NOTES} ORDER BY note LIMIT 2")
+    agree(f"SELECT -qty AS note, {item} FROM {NOTES} ORDER BY note, ref LIMIT 1 OFFSET 1")
+    agree(f"""SELECT array_agg(x) FROM (
+        SELECT {item} AS x FROM {NOTES} ORDER BY qty = 0, note DESC LIMIT 2) s""")
+
+
+def test_sql28_a_subquery_can_still_be_the_order(agree):
+    agree(f"SELECT (SELECT -max(id) FROM t WHERE id <= note) FROM {NOTES} ORDER BY 1 LIMIT 2")
 
 
 @known_issue("sql29: a nested subquery meets rows that the outer WHERE drops", fails_with="22P02")
@@ -58,7 +73,6 @@ def test_sql30_a_fallback_that_no_row_needs_raises_nothing(agree):
     agree(f"SELECT coalesce(a, {fallback}) FROM t WHERE a > 0 ORDER BY 1")
 
 
-@known_issue("sql31: some arguments are not brought to their function's types", fails_with="42883")
 @pytest.mark.parametrize(
     "item",
     [
@@ -67,7 +81,19 @@ def test_sql30_a_fallback_that_no_row_needs_raises_nothing(agree):
         "generate_series(id, '3')",
         "left(name, '2')",
         "round(price, '1')",
+        "generate_series('2024-01-01', began, step)",
+        "generate_series(began::timestamptz, '2024-01-03', step)",
+        "trunc('1.25', '1'), right(name, '1'), repeat(name, '2'), lpad(name, '3')",
+        "split_part(name, '1', '2'), overlay(name PLACING 'x' FROM '1' FOR '1')",
+        "ntile('2') OVER (), lag(id, '0') OVER (), nth_value(id, '1') OVER ()",
     ],
 )
 def test_sql31_arguments_take_their_functions_types(agree, item):
     agree(f"SELECT {item} FROM {PLANS} ORDER BY 1")
+
+
+@pytest.mark.parametrize(
+    "item", ["left(name, name)", "generate_series(id, name)", "left(name, 'x')"]
+)
+def test_sql31_a_text_is_still_no_number(both_refuse, item):
+    both_refuse(f"SELECT {item} FROM {PLANS}")

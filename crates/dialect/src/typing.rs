@@ -25,6 +25,7 @@ mod text;
 mod text_lists;
 mod text_types;
 mod time;
+mod top_rows;
 mod unify;
 mod zeros;
 
@@ -266,7 +267,12 @@ impl<'a> Typing<'a> {
             LogicalPlan::TableScan(_) => self.exprs(plan).and_then(as_read),
             LogicalPlan::Union(node) => sets::union_all(node, &self.keeps(&written)),
             LogicalPlan::Distinct(Distinct::All(input)) => sets::distinct(take(input)),
-            LogicalPlan::Limit(node) => order::keep_for_limit(self.limit(node)?),
+            LogicalPlan::Limit(node) => {
+                let limit = self.limit(node)?;
+                let moved =
+                    if self.scopes.is_empty() { top_rows::before_lookups(&limit)? } else { None };
+                moved.map_or_else(|| order::keep_for_limit(limit), Ok)
+            }
             LogicalPlan::Sort(_) => return order::break_ties(keys::plan(self.exprs(plan)?)?),
             LogicalPlan::Values(node) => {
                 sets::values(node, &self.keeps(&written), |value, is_shown| {

@@ -13,6 +13,7 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 
+use super::time::TIMESTAMP;
 use super::{PROVISIONAL_NUMERIC, TEXT, is_printed, item_type};
 
 const SERIES: &str = "generate_series";
@@ -57,6 +58,24 @@ impl WithAllTypes {
         match self.name() {
             SERIES if types.iter().any(DataType::is_decimal) => {
                 Some(DataType::new_list(PROVISIONAL_NUMERIC, true))
+            }
+            // Typing brings its bounds to one type.
+            SERIES if self.as_stock(types).is_err() => {
+                let is_quoted = |it: &DataType| *it == DataType::Utf8;
+                let item = match types {
+                    [start, end, DataType::Interval(_)] => {
+                        let is_time = |it: &&DataType| matches!(it, DataType::Timestamp(..));
+                        [start, end].into_iter().find(is_time).unwrap_or(&TIMESTAMP).clone()
+                    }
+                    [_, _] | [_, _, _]
+                        if types.iter().any(DataType::is_integer)
+                            && types.iter().all(|it| it.is_integer() || is_quoted(it)) =>
+                    {
+                        DataType::Int64
+                    }
+                    _ => return None,
+                };
+                Some(DataType::new_list(item, true))
             }
             name if PRINTING.contains(&name) && types.iter().any(is_printed) => Some(TEXT),
             _ => None,

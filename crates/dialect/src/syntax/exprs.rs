@@ -43,6 +43,13 @@ const SYNONYMS: &[(&str, &str)] = &[
 const COUNTS: &[&str] =
     &["approx_distinct", "array_length", "dense_rank", "ntile", "rank", "regr_count", "row_number"];
 
+/// Functions that DataFusion's planner refuses a quoted constant for, and which argument is an `integer`.
+const INTEGER_ARGUMENTS: &[(&[&str], usize)] = &[
+    (&["ntile"], 0),
+    (&["lag", "lead", "left", "lpad", "nth_value", "repeat", "right", "round", "rpad", "trunc"], 1),
+    (&["split_part"], 2),
+];
+
 const VOLATILE: &[&str] = &["clock_timestamp", "gen_random_uuid", "rand", "random", "uuid"];
 
 /// Respells one node, whose operands are done.
@@ -50,6 +57,7 @@ pub fn respell(expr: &mut Expr) -> Result<()> {
     rows::without_keyword(expr);
     super::arrays::close_slices(expr)?;
     leave_untyped(expr);
+    read_quoted_numbers(expr);
     widen_positions(expr);
     *expr = match take(expr) {
         Expr::BinaryOp { left, op: BinaryOperator::BitwiseXor, right } => {
@@ -177,6 +185,33 @@ pub fn is_quoted(operand: &Expr) -> bool {
 fn is_list(item: &Expr) -> bool {
     matches!(item, Expr::Array(_))
         || matches!(item, Expr::Function(it) if it.name.to_string() == LISTS.name())
+}
+
+/// A quoted constant is read as the number that its function takes.
+fn read_quoted_numbers(expr: &mut Expr) {
+    let read = |arg: &mut Expr, data_type| {
+        if quoted(arg).is_some() {
+            *arg = convert(take(arg), data_type);
+        }
+    };
+    match expr {
+        Expr::Overlay { overlay_from, overlay_for, .. } => overlay_for
+            .iter_mut()
+            .chain([overlay_from])
+            .for_each(|it| read(it, DataType::Int(None))),
+        Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) => {
+            let name = name.to_string().to_lowercase();
+            let mut args: Vec<_> = list.args.iter_mut().filter_map(unnamed).collect();
+            if let ("round" | "trunc", [value, _]) = (&*name, &mut args[..]) {
+                read(value, DataType::Numeric(ExactNumberInfo::None));
+            }
+            let place = INTEGER_ARGUMENTS.iter().find(|(names, _)| names.contains(&&*name));
+            if let Some(arg) = place.and_then(|&(_, at)| args.get_mut(at)) {
+                read(arg, DataType::Int(None));
+            }
+        }
+        _ => {}
+    }
 }
 
 /// The planner refuses a `smallint` as a position in a text. Its sum with 0 is an `integer`.

@@ -255,8 +255,9 @@ pub fn is_integer_series(bounds: &[DataType]) -> bool {
 }
 
 /// `generate_series` as a list. DataFusion's is always of `bigint`s.
-pub fn series(call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
-    let bounds = call.args.iter().map(|arg| arg.get_type(schema)).collect::<Result<Vec<_>>>()?;
+pub fn series(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
+    let mut bounds =
+        call.args.iter().map(|arg| arg.get_type(schema)).collect::<Result<Vec<_>>>()?;
     if bounds.iter().any(is_fraction) {
         let taker = Taker::Function(call.name().into());
         let mut exact = vec![];
@@ -272,6 +273,10 @@ pub fn series(call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
             _ => return plan_err!("no function matches the arguments of generate_series"),
         }
         return Ok(NUMERIC_SERIES.call(exact));
+    }
+    read_quoted(&mut Vec::from_iter(&mut call.args), &mut bounds)?;
+    for text in bounds.iter().filter(|it| it.is_string()) {
+        check_conversion(&Taker::Function(call.name().into()), text, &DataType::Int64)?;
     }
     let list = super::expr::coerce(Expr::ScalarFunction(call), schema)?;
     let from = list.get_type(schema)?;

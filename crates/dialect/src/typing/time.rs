@@ -41,6 +41,10 @@ pub fn of_time(
     let first = |is: fn(&DataType) -> bool| {
         written.args.first().is_some_and(|arg| arg.get_type(schema).is_ok_and(|it| is(&it)))
     };
+    let has_time_step = || {
+        let step = written.args.get(2).and_then(|it| it.get_type(schema).ok());
+        matches!(step, Some(DataType::Interval(_)))
+    };
     let own = match written.name() {
         _ if is_overloaded(&written.func) => written.func.clone(),
         "now" => return Ok(Ok(cast(Expr::ScalarFunction(written), timestamptz()))),
@@ -60,7 +64,9 @@ pub fn of_time(
             return Ok(Ok(Expr::Literal(ScalarValue::try_from(bound)?, None)));
         }
         "by_template" if !first(crate::functions::is_number) => function("time_to_char"),
-        "generate_series" if first(DataType::is_temporal) => function("time_generate_series"),
+        "generate_series" if first(DataType::is_temporal) || has_time_step() => {
+            function("time_generate_series")
+        }
         name if matches!(name, "to_unixtime" | "range") || name.starts_with("to_timestamp_") => {
             let is_range = name == "range";
             for arg in &mut written.args {
