@@ -55,3 +55,20 @@ NUMBERS = "(SELECT generate_series(1, 9000) AS i) n"
 )
 def test_c34_a_query_of_no_table_makes_many_long_values(agree, sql):
     agree(sql)
+
+
+LISTED = "(SELECT ARRAY(SELECT generate_series(1, 20000)) AS l) o"
+
+
+@cases(
+    series="""SELECT count(*), sum(g)
+        FROM (SELECT 1 AS a) o LEFT JOIN LATERAL generate_series(a, 20000) g ON true""",
+    array=f"SELECT count(*), sum(g) FROM {LISTED}, unnest(l) g",
+    numbered=f"SELECT g, n FROM {LISTED}, unnest(l) WITH ORDINALITY u (g, n) ORDER BY -g LIMIT 2",
+    joined=f"""SELECT g, k, count(*) OVER () FROM {LISTED}, (VALUES (3), (4)) v (k), unnest(l) g
+        ORDER BY 1 DESC, 2 LIMIT 3""",
+    still_read="""SELECT g, l[g], m FROM (VALUES (ARRAY[2, 1], ARRAY[5])) o (l, m), unnest(l) g
+        WHERE m <> l ORDER BY 1""",
+)
+def test_run22_the_items_of_a_list_do_not_each_carry_it(agree, sql):
+    agree(sql)

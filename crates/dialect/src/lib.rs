@@ -45,6 +45,7 @@ mod syntax;
 #[cfg(test)]
 mod tests;
 mod typing;
+mod unread;
 mod views;
 mod with;
 
@@ -81,6 +82,7 @@ pub use typing::{
     ParameterTypes, declared_types, field_has_spellings, have_modifiers, input_schema,
     limits_series, rows_ahead, with_own_spaces, with_spaces,
 };
+pub use unread::without_unread_lists;
 pub use views::{
     Definition, Relations, SealedViews, StoredView, UsedViews, keep_names_and_types,
     nest_after_natural_joins, relations_of_view, table_name, with_names_lowered,

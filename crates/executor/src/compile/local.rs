@@ -40,7 +40,9 @@ use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, Phy
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use pivotwell_dialect::effects::is_fallible;
-use pivotwell_dialect::{Attempt, defer_errors, field_has_spellings, limits_series, size};
+use pivotwell_dialect::{
+    Attempt, defer_errors, field_has_spellings, limits_series, size, without_unread_lists,
+};
 use pivotwell_protocol::ColumnId;
 use pivotwell_runtime::exec::Exec;
 use pivotwell_visit::{PlanWalks, TreeNode};
@@ -59,7 +61,7 @@ pub async fn run_locally(
     let state = SessionStateBuilder::from(state).with_physical_optimizer_rules(Vec::new()).build();
     let plan = plan.transform_up(|node| Ok(rounds::without_idle_sort(node)))?.data;
     let plan = defer_errors(plan, true)?.transform_up(with_plain_operands)?.data;
-    let plan = plan.transform_up(with_series_cut)?.data;
+    let plan = without_unread_lists(plan.transform_up(with_series_cut)?.data)?;
     let plan = plan.transform_up(rounds::with_rows_counted)?.data;
     let plan = plan
         .transform_up(|node| {
