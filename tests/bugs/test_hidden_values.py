@@ -243,10 +243,11 @@ def test_sec14_nor_do_replacements_that_multiply(root, ada):
     assert below == above
 
 
-def search_layers(root, ada, item, layers, length=100_000):
+def search_layers(root, ada, item, layers, length=100_000, part="a"):
     """The same, where each of several subqueries computes `x` anew from a long hidden text."""
+    hidden = f"repeat('{part}', {length})"
     root.execute(f"""CREATE OR REPLACE TABLE pay AS SELECT * FROM
-        (VALUES ('open', 100, 'b'), ('board', 73519, repeat('a', {length}))) v (team, pay, x)""")
+        (VALUES ('open', 100, 'b'), ('board', 73519, {hidden})) v (team, pay, x)""")
     rows = "pay"
     for _ in range(layers):
         rows = f"(SELECT team, pay, {item} AS x FROM {rows}) s"
@@ -265,6 +266,22 @@ def search_layers(root, ada, item, layers, length=100_000):
 )
 def test_sec16_nor_does_any_other_way_to_grow(root, ada, item, layers):
     below, above = search_layers(root, ada, f"CASE WHEN x <> 'b' THEN {item} END", layers)
+    assert below == above
+
+
+@pytest.mark.parametrize(
+    "item, layers",
+    [
+        ("quote_literal(x)", 6),
+        ("format('%L', x)", 6),
+        ("regexp_replace(x, '', 'b', 'g')", 5),
+        ("ARRAY[x]::text", 7),
+        ("string_to_array(x, NULL)::text", 3),
+    ],
+)
+def test_sec18_nor_do_escapes(root, ada, item, layers):
+    item = f"CASE WHEN x <> 'b' THEN {item} END"
+    below, above = search_layers(root, ada, item, layers, 200_000, "a''\\")
     assert below == above
 
 

@@ -7,11 +7,11 @@ use std::collections::HashSet;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, DFSchema};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, TryCast};
 use pivotwell_visit::TreeNode;
 
 use crate::algebra::mentions;
-use crate::functions::is_number;
+use crate::functions::{is_number, item_type};
 use crate::size::can_outgrow_row;
 use crate::typing::input_schema;
 
@@ -20,6 +20,44 @@ const MOST_GROWTH: usize = 4;
 
 /// A longer constant counts as growth without a bound.
 const LONGEST_CONSTANT: usize = 4096;
+
+/// Their result is hardly larger than all their operands together.
+const NOT_GROWING: &[&str] = &[
+    "__cast",
+    "__character",
+    "__first_present",
+    "__trimmed",
+    "__typed",
+    "__varying",
+    "__with_spaces",
+    "array_element",
+    "array_item",
+    "array_part",
+    "array_slice",
+    "btrim",
+    "concat",
+    "concat_ws",
+    "get_field",
+    "initcap",
+    "json_as_text",
+    "json_member",
+    "json_path",
+    "json_typeof",
+    "left",
+    "lower",
+    "ltrim",
+    "make_array",
+    "md5",
+    "named_struct",
+    "order_key",
+    "reverse",
+    "right",
+    "rtrim",
+    "split_part",
+    "struct",
+    "substr",
+    "upper",
+];
 
 /// Whether the nodes of `plan` can together make a row of many times the size of those that they read.
 pub(super) fn can_outgrow_rows(plan: &LogicalPlan) -> bool {
@@ -79,17 +117,40 @@ impl Copies<'_> {
             Expr::Case(_) => largest,
             Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
                 ("coalesce" | "greatest" | "least" | "nullif", _) => largest,
-                ("replace" | "regexp_replace", [_, from, to, ..]) => {
-                    let found = text(from)
-                        .filter(|_| call.name() == "replace")
-                        .map_or(1, |it| it.len().max(1));
+                ("replace", [_, from, to]) => {
+                    let found = text(from).map_or(1, |it| it.len().max(1));
                     sum.saturating_mul(text(to).map_or(1, |it| it.len().div_ceil(found).max(1)))
                 }
-                _ => sum,
+                // An empty match keeps the text beside its replacement.
+                ("regexp_replace", [_, _, to, ..]) => {
+                    sum.saturating_mul(1 + text(to).map_or(1, |it| it.len()))
+                }
+                (name, _) if NOT_GROWING.contains(&name) => sum,
+                _ => sum.saturating_mul(self.by_other_step(expr)),
             },
+            Expr::Cast(Cast { expr: value, field })
+            | Expr::TryCast(TryCast { expr: value, field }) => {
+                let to = field.data_type();
+                let is_kept = |from: DataType| from == *to || from.is_string() && to.is_string();
+                match value.get_type(self.input).is_ok_and(is_kept) {
+                    true => sum,
+                    false => sum.saturating_mul(self.by_other_step(expr)),
+                }
+            }
             _ => sum,
         };
         self.peak = self.peak.max(copies);
         copies
+    }
+
+    /// The growth by a call or a cast of which nothing is known. It may escape each byte, or make an item of it.
+    fn by_other_step(&self, step: &Expr) -> usize {
+        let is_list = |it: &Expr| it.get_type(self.input).is_ok_and(|it| item_type(&it).is_some());
+        let mut reads_list = false;
+        let _ = step.apply_children(|operand| {
+            reads_list |= is_list(operand);
+            Ok(TreeNodeRecursion::Continue)
+        });
+        if is_list(step) && !reads_list { usize::MAX } else { MOST_GROWTH }
     }
 }
