@@ -3,7 +3,6 @@
 import psycopg
 import pytest
 
-from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, both_refuse, cases, ours, referee, servers
 
 __all__ = ["agree", "both_refuse", "ours", "referee", "servers"]
@@ -103,11 +102,14 @@ def test_sql33_a_limit_gets_the_only_row_that_passes(agree, sql):
     agree(f"SET statement_timeout = '60s'; {sql}")
 
 
-@known_issue("a join holds back the rows that would end a recursion", fails_with="57014")
-def test_sql33_and_the_only_row_that_is_joined(ours):
-    ours.execute("SET statement_timeout = '2s'")
-    sql = f"{COUNTING} SELECT n FROM r JOIN (VALUES (5), (6)) v (n) USING (n) LIMIT 1"
-    assert ours.execute(sql).fetchall() == [(5,)]
+@cases(
+    only_row="SELECT n FROM r JOIN (VALUES (5), (6)) v (n) USING (n) LIMIT 1",
+    values="SELECT n FROM r, (VALUES (1), (2)) v (e) LIMIT 4",
+    array="SELECT n < 9 FROM r, unnest(ARRAY[1, 2]) e FETCH FIRST 4 ROWS ONLY",
+    subquery="SELECT n, current_setting('TimeZone') FROM r WHERE n = (SELECT 5) LIMIT 1",
+)
+def test_run23_a_limit_ends_a_recursion_beside_constants(agree, sql):
+    agree(f"SET statement_timeout = '60s'; {COUNTING} {sql}")
 
 
 ENDLESS = "WITH RECURSIVE r(n) AS (SELECT id FROM u WHERE id = 1 UNION ALL SELECT n + 1 FROM r)"

@@ -1,4 +1,4 @@
-# sql33: a `LIMIT` waited for the whole of a series in a select list (open for joins)
+# sql33: a `LIMIT` waited for the whole of a series in a select list
 
 **Found by** a statement that a tester had written for the fix of [a33](a33-a-subquery-beside-a-recursion.md). That fix did not make it, and a series in `FROM` does end early.
 
@@ -12,6 +12,6 @@
 
 **Cost.** The steps after such a filter get smaller batches. It was not timed.
 
-**Open.** DataFusion's joins hold rows back too. They take the size from the query's settings, and also probe by it, so a size of 1 would have every join and all below it work row by row.
+Joins hold rows back too, which is [run23](run23-a-joined-recursion-of-no-table.md).
 
-**Tests.** `test_sql33_…` in `tests/test_early_limits.py`, of which one is expected to fail.
+**Tests.** `test_sql33_…` in `tests/test_early_limits.py`.

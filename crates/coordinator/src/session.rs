@@ -12,6 +12,7 @@ mod copy_files;
 mod copy_out;
 mod cursors;
 mod definitions;
+mod endless;
 mod engine;
 mod exports;
 mod history;

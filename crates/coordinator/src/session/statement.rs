@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::copy_files::{Export, Load};
 use super::copy_out::CopyOptions;
+use super::endless::may_limit_joined_recursion;
 use super::maintenance::Maintenance;
 use super::prepared::Prepared;
 use super::script::{self, Piece};
@@ -294,7 +295,11 @@ fn place(parsed: Parsed) -> Result<Option<Place>> {
     let Some(mut query) = query_in(parsed) else { return Ok(None) };
     // DataFusion takes some tables for `WITH` queries of the same name. Planning reports any error.
     let _ = dialect::name_with_queries_in(&mut query);
+    let may_not_end = may_limit_joined_recursion(&query);
     let (tables, _) = resolve_table_references(&as_statement(query), true).map_err(to_error)?;
+    if tables.is_empty() && may_not_end {
+        return Ok(Some(Place::Cluster));
+    }
     let browses = tables.iter().any(pg_catalog::has);
     let is_series = |it: &TableReference| {
         it.table() == "generate_series" || dialect::is_row_function(it.table())

@@ -1,0 +1,46 @@
+//! Finds the queries that only workers can end, even if they read no table.
+//!
+//! There a limit suspends a recursion that is joined to other rows. The coordinator's joins wait for all
+//! of one side, and hold their results back until those fill a batch.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{Expr, Query, Select, TableWithJoins, Visitor};
+use pivotwell_visit::Visit;
+
+/// Whether `query` has a recursion, a join or a subquery, and a limit that waits for no sort.
+pub(super) fn may_limit_joined_recursion(query: &Query) -> bool {
+    let mut found = Found::default();
+    let _ = query.visit(&mut found);
+    found.recursion && found.join && found.limit
+}
+
+#[derive(Default)]
+struct Found {
+    recursion: bool,
+    join: bool,
+    limit: bool,
+}
+
+impl Visitor for Found {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+        self.recursion |= query.with.as_ref().is_some_and(|it| it.recursive);
+        self.limit |=
+            query.order_by.is_none() && (query.limit_clause.is_some() || query.fetch.is_some());
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        let tables = |it: &TableWithJoins| 1 + it.joins.len();
+        self.join |= select.from.iter().map(tables).sum::<usize>() > 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        self.join |=
+            matches!(expr, Expr::InSubquery { .. } | Expr::Exists { .. } | Expr::Subquery(_));
+        ControlFlow::Continue(())
+    }
+}
