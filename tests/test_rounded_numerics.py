@@ -149,6 +149,16 @@ def test_n43_a_computed_value_is_rounded_beside_a_stored_one(take):
     assert table[0].to_pylist() == [Decimal("0.18035714285714285714")]
 
 
+JULIAN = "extract(julian FROM timestamp '2024-01-01 00:00:01')"
+
+
+@known_issue("a stored Julian day of 24 decimals is refused", fails_with="would be rounded")
+def test_sql36_a_stored_julian_day_is_taken(take, cluster):
+    with cluster.connect() as connection:
+        connection.execute(f"CREATE OR REPLACE TABLE days AS SELECT {JULIAN} AS x")
+    assert take("SELECT x FROM days")[0].to_pylist() == [Decimal("2460311.00001157407407407407")]
+
+
 def test_q62_the_hints_ways_keep_every_digit(take):
     table = take("SELECT v::text AS a, v::numeric(38, 25) AS b FROM t")
     assert table.to_pylist() == [{"a": LONG, "b": Decimal(LONG)}]

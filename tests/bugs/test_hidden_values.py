@@ -357,3 +357,12 @@ def test_sec11_a_view_of_files_may_be_larger_than_the_disks(tmp_path, suffix, co
         with cluster.connect(user="ada", password="ada") as ada:
             assert len(ada.execute("SELECT * FROM v WHERE id = 7").fetchall()) == 100
             assert outcome(ada, "SELECT count(at), count(pay) FROM v") == [(19_999_900,) * 2]
+
+
+@known_issue("a reader's CASE does not guard a column of a view", fails_with="22012")
+def test_sql35_a_readers_case_guards_a_column_that_can_fail(root, ada):
+    root.execute("""CREATE OR REPLACE TABLE parts AS
+        SELECT * FROM (VALUES ('open', 5), ('open', 0)) v (team, qty)""")
+    grant_view(root, "shares", "SELECT qty, 10 / qty AS share FROM parts WHERE team = 'open'")
+    rows = ada.execute("SELECT CASE WHEN qty > 0 THEN share END FROM shares ORDER BY qty")
+    assert rows.fetchall() == [(None,), (2,)]

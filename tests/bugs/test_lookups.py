@@ -48,3 +48,9 @@ def test_a_lookup_raises_no_error_for_a_row_that_an_earlier_one_dropped(agree):
 @known_issue("a chain of eight LATERAL lookups is too large", fails_with="AssertionError.*54001")
 def test_n26_ten_lookups_may_each_read_the_one_before(agree):
     agree(lookups(CHAINED, 10))
+
+
+@known_issue("an unread item fails beside a subquery", fails_with="AssertionError.*22012")
+def test_sql35_an_item_that_nothing_reads_cannot_fail(agree):
+    agree("""SELECT id, (SELECT max(id) FROM t WHERE id < o.id)
+        FROM (SELECT id, random() AS drawn, 10 / (id - 2) AS unread FROM t) o ORDER BY 1""")
