@@ -30,11 +30,12 @@ An end's pass says *unknown*, so the beginning within ADBC's `commit()` still ne
 | Record each of ADBC's beginnings | `commit()` could fail after it has committed (rec3), and the driver then falls back to autocommit. |
 | Link Go's sessions only by the handles that they are shown | A block that is begun between two reconnections, with no handle used, is missed. |
 | Refuse a Go handle while any such block is open | One crashed program would stop the user's others for good. |
-| Wait 2 s for such a block to end, refuse once, and record that | Chosen. The client is told, and nobody is stopped for good. |
+| Wait 2 s for such a block to end, refuse once, and record that | Built first. A retry within the lost block committed by itself, and its rollback succeeded. |
+| Wait as long, refuse for 10 s, and then let no rollback of an earlier block succeed | Chosen. The client is told the truth, and nobody is stopped for good. |
 
 ## Cost
 
 None of it was timed. A Go transaction makes one more synced write to the catalog, or two if it commits no change, all in one row for each user.
 ADBC makes one more for a `commit()` without changes and for a change of autocommit, and only once it has prepared a write or has reconnected.
 
-Formats: a pass, a Go handle, a transaction's id and a row of `passes` have more fields. Those without them are still read.
+Formats: a pass, a Go handle, a transaction's id and a row of `passes` have more fields. Those without them are still read, as `tests/upgrades/test_flight_clients.py` shows.

@@ -15,6 +15,22 @@
 **Fix of the rest.** The real driver (Arrow for Go 18.9) shows no pass even with a login, and kept three rolled-back rows of three either way. A handle now names the session that prepared it,
 and each of Go's blocks is [recorded as it begins](../prepared-statements-and-transactions.md), which also says what that costs. The same program now keeps none, and its writes outside transactions go on after each cut.
 
-After a reconnection a handle gets one needless 25P02 if a younger connection of its user has had a block open for 2 s more, or if the catalog may have lost a record.
+**Second try.** An independent reading predicted two faults, and the real driver showed both.
 
-**Tests.** Also `test_cli32_…` in `tests/bugs/test_flight_transactions.py`. **Second try.** None yet.
+| The program | What happened |
+|---|---|
+| `Prepare`, a cut, `Begin`, a cut, `tx.Stmt` twice, `Rollback` | Nothing linked the block to the handle, so only the first try was refused. The second committed, and the rollback succeeded. |
+| `Prepare`, `Begin`, an outage in which `Rollback` fails, then `stmt.Exec` | The block stayed in the record, so the handle was refused until the connection's next `Begin`. |
+
+A third was found beside them: a handle from an earlier release had no origin, and was never refused.
+
+**Why no answer is right for all.** `stmt.Exec` after a rollback that never arrived and `tx.Stmt(stmt).Exec` before a rollback are the same call after the same calls. The first must run, and the second must not.
+Nor can the server make `database/sql` prepare again, since the driver never reports a bad connection.
+
+**Fix.** One rule for every doubt: the connection's old handles are refused for 10 s from the first refusal, which outlasts a loop of retries. Then they run, and the catalog records that no block that was open can be called rolled back: its end gets 08007.
+A working program does not meet the rest, since a write by `tx.Stmt` gets 25001 without any fault.
+
+**Cost.** After a reconnection, old handles get needless 25P02s for 10 s if a younger connection of the user has a block open, or if the catalog may have lost a record.
+After a failed `Rollback` the driver itself goes on naming the lost transaction in new statements, which get 25P02 until that connection's next `Begin`, as they always did.
+
+**Tests.** Also `test_cli32_…` in `tests/bugs/test_flight_transactions.py`. The one that tries for over 10 s is expected to fail.

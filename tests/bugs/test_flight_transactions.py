@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import adbc_driver_flightsql.dbapi as adbc
 import pytest
 
-from harness.cluster import Cluster
-from harness.flight import SqlClient
+from harness.cluster import Cluster, wait_until
+from harness.flight import SqlClient, field
 from harness.proxy import Proxy
 from tests.bugs import known_issue
 from tests.bugs import test_flight_reconnections as reconnections
@@ -40,15 +40,50 @@ def test_cli32_gos_handle_stays_in_a_lost_transaction_that_was_empty(db, proxy, 
     assert keys(db) == [1, 2, 3]
 
 
-def test_cli32_a_transaction_that_nothing_links_to_a_handle_costs_one_error(db, proxy):
+@pytest.mark.parametrize("release", ["this", "3936fd77"])
+def test_cli32_so_does_one_that_nothing_links_to_that_transaction(db, proxy, release):
+    client = go(proxy)
+    write = client.prepare(insert(2)) if release == "this" else field(1, insert(2).encode())
+    proxy.cut()
+    transaction = client.begin()
+    for tells_server in False, True:
+        proxy.cut(tells_server)
+        assert [told(client.execute, write) for _ in range(2)] == ["25P02"] * 2
+    client.end(transaction, commit=False)
+    assert keys(db) == [1]
+    client.execute(write)
+    assert keys(db) == [1, 2]
+
+
+def after_a_lost_transaction(proxy: Proxy, is_linked: bool) -> tuple[SqlClient, bytes, bytes]:
+    """A client whose handle has run again, with that and the transaction, whose end is unsent."""
     client = go(proxy)
     write = client.prepare(insert(2))
+    if not is_linked:
+        proxy.cut()
+    transaction = client.begin()
     proxy.cut()
-    client.begin()
-    proxy.cut(tells_server=False)
-    assert (told(client.execute, write), keys(db)) == ("25P02", [1])
+    assert told(client.execute, write) == "25P02"
+    wait_until(lambda: told(client.execute, write) is None, "the refusals to end")
+    return client, write, transaction
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_cli32_a_rollback_that_never_arrives_stops_no_handle_for_good(db, proxy, is_linked):
+    client, write, transaction = after_a_lost_transaction(proxy, is_linked)
     proxy.cut()
-    assert (told(client.execute, write), keys(db)) == (None, [1, 2])
+    client.execute(write)
+    assert (told(client.end, transaction, False), keys(db)) == ("08007", [1, 2, 2])
+    client.run(insert(3), later := client.begin())
+    proxy.cut()
+    client.end(later, commit=False)
+
+
+@known_issue("a retry that outlasts the refusals commits by itself", fails_with=r"\[1, 2\] ==")
+def test_cli32_a_handle_that_is_tried_for_long_stays_in_its_lost_transaction(db, proxy):
+    client, _, transaction = after_a_lost_transaction(proxy, is_linked=True)
+    told(client.end, transaction, False)
+    assert keys(db) == [1]
 
 
 def test_cli32_transactions_that_have_ended_cost_none(db, proxy):

@@ -20,7 +20,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use pivotwell_protocol::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-pub use beginnings::{Correction, HandleOrigin, HasBlock, Mode};
+pub use beginnings::{Correction, HandleOrigin, Mode};
 pub use endings::{EndRequest, Ending};
 use pivotwell_coordinator::session::{Remains, Session, lost_transaction};
 pub use record::{Record, ShownPasses};

@@ -25,7 +25,6 @@ use super::client::Client;
 use super::contract::{Position, ResultId, malformed, status};
 use super::flight_session::FlightSession;
 use super::pages::{client_schema, message, schema_bytes, schema_message};
-use super::pass::HasBlock;
 use super::prepared::{Prepared, no_columns};
 use super::results::{Confirmations, Delivery, Start};
 use super::stand_ins::OwnType;
@@ -80,7 +79,7 @@ impl Service {
             return complete(schema_bytes(batch.schema_ref())?, vec![endpoint]);
         };
         self.may_change_session();
-        let call = self.call_of(&command, &prepared).await?;
+        let call = self.call_to_run(&command, &prepared).await?;
         let values = self.flight_session.failing_in(call.scope, prepared.only_run().await).await?;
         let (Ran { outcome, numeric, has_committed }, interrupt) =
             self.flight_session.run(prepared.sql, values, call).await?;
@@ -123,7 +122,7 @@ impl Service {
         }
     }
 
-    async fn call_of(&self, command: &Command, prepared: &Prepared) -> Result<Call> {
+    fn call_of(&self, command: &Command, prepared: &Prepared) -> Call {
         use Command::{CommandStatementQuery, CommandStatementUpdate};
         let is_unprepared = matches!(command, CommandStatementQuery(_) | CommandStatementUpdate(_));
         let scope = Scope::of(prepared.transaction.as_deref());
@@ -143,17 +142,22 @@ impl Service {
         if matches!(scope, Scope::Unnamed) && !is_unprepared && self.client.may_omit_transaction() {
             (call.scope, call.restrictions.may_be_beside_block) = (Scope::Open, true);
         }
-        call.restrictions.may_lack_block = self.may_lack_block(prepared).await?;
-        Ok(call)
+        call
     }
 
-    /// Whether the client may mean `prepared` to run in a block that has ended with an earlier session.
-    async fn may_lack_block(&self, prepared: &Prepared) -> Result<bool> {
+    async fn call_to_run(&self, command: &Command, prepared: &Prepared) -> Result<Call> {
+        let mut call = self.call_of(command, prepared);
         let FlightSession { record, may_be_in_block, knows_block, .. } = &*self.flight_session;
-        let Some(origin) = &prepared.origin else { return Ok(may_be_in_block.load(Relaxed)) };
-        let verdict =
-            record.has_lost_block(origin, self.client.has_pass, knows_block.load(Relaxed));
-        Ok(verdict.await? != HasBlock::No)
+        call.restrictions.may_lack_block = if call.restrictions.may_be_beside_block {
+            let origin = match &prepared.origin {
+                Some(origin) => origin,
+                None => &record.unknown_origin().await,
+            };
+            record.may_lack_block(origin, self.client.has_pass, knows_block.load(Relaxed)).await?
+        } else {
+            may_be_in_block.load(Relaxed)
+        };
+        Ok(call)
     }
 
     /// For a call in which a driver names its transaction if it has one.
@@ -277,9 +281,7 @@ impl Service {
         let Some(prepared) = self.statement(&command)? else {
             return schema_bytes(self.browse(command).await?.schema_ref());
         };
-        // A description runs nothing, so it must not use up the client's notice of a lost block.
-        let prepared = Prepared { origin: None, ..prepared };
-        let scope = self.call_of(&command, &prepared).await?.scope;
+        let scope = self.call_of(&command, &prepared).scope;
         let described = prepared.describe(&self.flight_session, scope).await;
         let columns = self.flight_session.failing_in(scope, described).await?.columns;
         schema_bytes(&client_schema(
@@ -371,7 +373,7 @@ impl Service {
             prepared.only_run().await?;
             return Ok(Put::Bound(prepared));
         }
-        let (runs, call) = (prepared.runs().await?, self.call_of(&command, &prepared).await?);
+        let (runs, call) = (prepared.runs().await?, self.call_to_run(&command, &prepared).await?);
         Ok(Put::Update(prepared.sql, runs, call))
     }
 

@@ -121,7 +121,7 @@ pub struct OpenBlock {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum HasBlock {
     No,
-    /// A connection of which nothing else is known has one, or a record may be missing.
+    /// A connection of which nothing else is known has one, or a record has been dropped.
     Perhaps,
     Yes,
 }

@@ -68,6 +68,12 @@ impl Endings {
         self.count += 1;
         wanted
     }
+
+    /// A statement may commit that was meant for one of the blocks that have not ended. So each now
+    /// counts as one whose commit may have been forgotten.
+    pub fn doubt_open_blocks(&mut self) {
+        self.count += MOST_ENDINGS as u64 + 1;
+    }
 }
 
 #[cfg(test)]

@@ -11,6 +11,7 @@ use pivotwell_catalog::{Catalog, Period, RecordedPasses, shared_session};
 use pivotwell_coordinator::blocking::blocking;
 use pivotwell_coordinator::session::Remains;
 use pivotwell_protocol::Result;
+use tokio::time::Instant;
 
 use super::beginnings::{Corrections, Moment};
 use super::register::{Entry, Newcomer, Register};
@@ -58,6 +59,8 @@ struct State {
     open_block: Option<u64>,
     /// Those whose handles its client has shown, the latest first.
     earlier_sessions: VecDeque<i64>,
+    /// When one of those handles was first refused.
+    first_refusal: Option<Instant>,
     records: u64,
     continuity: String,
     /// The period and the count of recoveries from before that was read.

@@ -7,12 +7,15 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{OPTIONAL_RECORD_TIMEOUT, Record};
 use crate::flight::client::Client;
-use crate::flight::pass::beginnings::{Correction, Moment, OpenBlock};
+use crate::flight::pass::beginnings::{Correction, HasBlock, Moment, OpenBlock};
 use crate::flight::pass::register::Register;
-use crate::flight::pass::{EndRequest, Ending, HandleOrigin, HasBlock, Mode};
+use crate::flight::pass::{EndRequest, Ending, HandleOrigin, Mode};
 
 /// A handle waits this long for the end of blocks that may be other clients'.
 const OTHERS_BLOCKS_TIMEOUT: Duration = Duration::from_secs(2);
+/// Go's handles are refused for this long, so that no retry within a lost block commits by itself.
+/// A client whose rollback never arrived sends the same calls, and must not be stopped for good.
+const REFUSAL_TIME: Duration = Duration::from_secs(10);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 const MOST_EARLIER_SESSIONS: usize = 16;
 
@@ -116,39 +119,56 @@ impl Record {
         HandleOrigin { session: self.id, prepared: Moment::now(), blocks_begun, continuity }
     }
 
-    /// Whether the client that shows a handle has lost a block. With `is_known` it has shown this session
-    /// that it has not. [`HasBlock::Perhaps`] is returned once for each cause.
-    pub async fn has_lost_block(
+    /// Stands in for the origin that an earlier release's handle lacks. Any open block may be its client's.
+    pub async fn unknown_origin(&self) -> HandleOrigin {
+        let continuity = self.state.lock().await.continuity.clone();
+        HandleOrigin { session: !self.id, continuity, ..HandleOrigin::default() }
+    }
+
+    /// Whether a handle must be refused, since its client may mean it to run in a block that is lost.
+    /// With `is_known` the client has shown this session that it has none.
+    pub async fn may_lack_block(
         &self,
         handle: &HandleOrigin,
         has_pass: bool,
         is_known: bool,
-    ) -> Result<HasBlock> {
+    ) -> Result<bool> {
         let state = &mut *self.state.lock().await;
         if handle.session == self.id || state.earlier_sessions.contains(&handle.session) {
-            return Ok(HasBlock::No);
+            return Ok(false);
         }
         let (row, deadline) = (self.row(has_pass), Instant::now() + OTHERS_BLOCKS_TIMEOUT);
-        let (verdict, continuity) = loop {
+        let may_wait = !is_known && state.first_refusal.is_none();
+        let (is_doubted, continuity) = loop {
             let found = self.read(row).await?;
             let blocks = Register::read(&found.text.unwrap_or_default()).open_blocks;
             match blocks.judge(handle, state.blocks_begun) {
-                HasBlock::Yes if !is_known => return Ok(HasBlock::Yes),
-                HasBlock::Perhaps if !is_known && Instant::now() < deadline => {
+                HasBlock::Perhaps if may_wait && Instant::now() < deadline => {
                     sleep(BETWEEN_LOOKS).await;
                 }
-                HasBlock::No if !blocks.has_all_since(handle, &found.continuity) => {
-                    break (HasBlock::Perhaps, found.continuity);
+                HasBlock::No if blocks.has_all_since(handle, &found.continuity) => {
+                    break (false, found.continuity);
                 }
-                verdict => break (verdict, found.continuity),
+                _ => break (true, found.continuity),
             }
         };
-        if verdict != HasBlock::No || state.open_block.is_some() {
+        let is_guess = is_doubted && !is_known;
+        if is_guess && state.first_refusal.get_or_insert_with(Instant::now).elapsed() < REFUSAL_TIME
+        {
+            return Ok(true);
+        }
+        if is_doubted || state.open_block.is_some() {
             let (handle, own) = (handle.clone(), state.open_block);
-            self.change(row, move |it| it.open_blocks.clear(&handle, own, &continuity)).await?;
+            let change = move |register: &mut Register| {
+                register.open_blocks.clear(&handle, own, &continuity);
+                if is_guess {
+                    register.endings.doubt_open_blocks();
+                }
+            };
+            self.change(row, change).await?;
         }
         state.earlier_sessions.push_front(handle.session);
         state.earlier_sessions.truncate(MOST_EARLIER_SESSIONS);
-        Ok(if is_known { HasBlock::No } else { verdict })
+        Ok(false)
     }
 }
