@@ -15,6 +15,7 @@ pub mod contract;
 mod cork;
 mod flight_session;
 mod incoming;
+mod jdbc_times;
 mod metadata;
 mod options;
 mod outgoing;

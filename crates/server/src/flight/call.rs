@@ -13,6 +13,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::client::Restrictions;
 use super::contract::malformed;
 use super::flight_session::Turn;
+use super::jdbc_times::refuse_times;
 use super::pages::{client_schema, paginate};
 use super::results::roundings_of;
 use super::transactions::{Scope, already_open, check_end_in_sql};
@@ -59,7 +60,13 @@ impl Call {
         let running = async {
             let outcome = self.run_text(session, sql, parameters, true).await?;
             let numeric = session.arrow_numeric();
-            let Outcome::Rows(answer) = outcome else { return Ok((outcome, numeric)) };
+            let Outcome::Rows(mut answer) = outcome else { return Ok((outcome, numeric)) };
+            if self.restrictions.misreads_times
+                && let Err(error) = refuse_times(&client_schema(answer.schema(), numeric))
+            {
+                answer.fail(&error).await;
+                return Err(error);
+            }
             let mut answer = before_commit(session, answer, numeric).await?;
             // It waits for a reader, like a cursor.
             match session.charge_cursor(0) {

@@ -1,6 +1,7 @@
 //! What a call's headers say about its client, and what that client cannot be trusted with.
 //!
-//! Arrow's JDBC driver needs three precautions. It binds every time as its JVM's clock in milliseconds,
+//! Arrow's JDBC driver needs four precautions. It [shifts the times](super::jdbc_times) that it reads.
+//! It binds every time as its JVM's clock in milliseconds,
 //! whatever type the parameter has. It [cuts a number](super::stand_ins) to that type. And it sends no
 //! `commit()`, no `rollback()` and no count for a batch without parameters,
 //! so its writes can differ from what its program asked for.
@@ -51,6 +52,8 @@ pub struct Restrictions {
     may_be_jdbc: bool,
     /// Run at all, unless the session has named a time zone.
     pub needs_zone: bool,
+    /// Answer with a time.
+    pub misreads_times: bool,
     /// Write at all.
     ignores_rollbacks: bool,
     /// Write in a driver's block, or end it, since it may not be meant for that.
@@ -85,6 +88,10 @@ impl Client {
     /// Before version 19, that shows only from its second call on. It runs nothing in its first.
     pub fn is_jdbc(self) -> bool {
         self.library == Library::Jdbc || self.library == Library::Java && self.returns_cookies
+    }
+
+    pub fn is_surely_jdbc(self) -> bool {
+        self.library == Library::Jdbc
     }
 
     /// Many libraries repeat the pass of their login for ever, and ignore those of later replies.

@@ -24,6 +24,7 @@ use super::call::{Call, Notes, Ran, after_earlier_effects};
 use super::client::Client;
 use super::contract::{Position, ResultId, malformed, status};
 use super::flight_session::FlightSession;
+use super::jdbc_times::JvmZone;
 use super::pages::{client_schema, message, schema_bytes, schema_message};
 use super::prepared::{Prepared, no_columns};
 use super::results::{Confirmations, Delivery, Start};
@@ -39,6 +40,8 @@ const POLL_WAIT: Duration = Duration::from_secs(1);
 pub struct Service {
     pub peer: Peer,
     pub client: Client,
+    /// Only Arrow's JDBC driver has one.
+    pub jvm_zone: Option<JvmZone>,
     pub notes: Arc<Notes>,
     /// Its connection's.
     pub reads: Arc<Semaphore>,
@@ -136,9 +139,10 @@ impl Service {
         // Arrow's JDBC driver prepares every statement, and binds the columns that it was told of.
         let is_unlike_jdbc = is_unprepared || prepared.binds_own_columns();
         let mut call = self.call(scope, is_unlike_jdbc);
-        call.restrictions.needs_zone = !is_unlike_jdbc
-            && self.client.is_jdbc()
-            && prepared.own_types().any(|it| it == OwnType::Instant);
+        let is_jdbc = !is_unlike_jdbc && self.client.is_jdbc();
+        call.restrictions.needs_zone =
+            is_jdbc && prepared.own_types().any(|it| it == OwnType::Instant);
+        call.restrictions.misreads_times = is_jdbc && self.jvm_zone.is_none();
         if matches!(scope, Scope::Unnamed) && !is_unprepared && self.client.may_omit_transaction() {
             (call.scope, call.restrictions.may_be_beside_block) = (Scope::Open, true);
         }
@@ -329,7 +333,11 @@ impl Service {
             error if follows_effects => after_earlier_effects(error),
             error => error,
         };
-        let messages = results.read(delivery, position.bookmark(), confirmations);
+        let schema = delivery.schema.clone();
+        let mut messages = results.read(delivery, position.bookmark(), confirmations);
+        if let Some(zone) = self.jvm_zone.clone() {
+            messages = zone.convert(messages, schema, self.client.is_surely_jdbc());
+        }
         self.notes.read.get_or_init(|| permit);
         Ok(messages.map_err(move |error| status(failure(error))).boxed())
     }

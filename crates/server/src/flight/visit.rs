@@ -29,6 +29,7 @@ use super::contract::{
 };
 use super::flight_session::FlightSession;
 use super::incoming::Allowance;
+use super::jdbc_times::JvmZone;
 use super::outgoing::{Permitted, permit};
 use super::pass::{Carried, Record};
 use super::service::Service;
@@ -97,6 +98,7 @@ impl Visit {
             notes: notes.clone(),
             reads: self.reads.clone(),
             client,
+            jvm_zone: client.is_jdbc().then(|| JvmZone::of(request.headers())).flatten(),
             peer: self.peer,
             reached_as,
             server: self.server.clone(),
