@@ -1,5 +1,6 @@
 """A driver that has reconnected writes in the transaction that it means, and learns its end."""
 
+import threading
 from types import SimpleNamespace
 
 import adbc_driver_flightsql.dbapi as adbc
@@ -244,3 +245,86 @@ def test_cli33_nor_is_one_that_a_recovery_has_brought_back(tmp_path):
         assert recovered(cluster, "SELECT * FROM t") == [(2,)]
         proxy.cut()
         assert told(client.end, transaction, False) == "08007"
+
+
+class LosesReplies(Proxy):
+    def __init__(self, cluster: Cluster):
+        self.is_armed, self.is_muted = False, False
+        super().__init__(cluster.addresses["flight"])
+
+    def lose_reply(self, cursor: adbc.Cursor, sql: str) -> None:
+        """The connection breaks once the server has begun to answer `sql`."""
+        self.is_armed, self.has_cut = True, threading.Event()
+        assert told(cursor.execute, sql) == "no connection"
+        assert self.has_cut.wait(60)
+
+    def _pass_on(self, source, target):
+        is_reply = source.getsockname() != self._listener.getsockname()
+
+        def receive(size: int) -> bytes:
+            data = source.recv(size)
+            if not is_reply and self.is_armed and b"CommandPrepared" in data:
+                self.is_armed, self.is_muted = False, True
+            # A pass makes a reply longer than the frames that keep a connection going.
+            elif is_reply and self.is_muted and len(data) > 150:
+                self.is_muted = False
+                self.cut()
+                self.has_cut.set()
+                return b""
+            return data
+
+        super()._pass_on(SimpleNamespace(recv=receive), target)
+
+
+@pytest.mark.parametrize("fault", ["a conflict", "a cut"])
+@pytest.mark.parametrize("again", ["in SQL", "by an action", "twice"])
+def test_cli40_a_repeated_commit_confirms_nothing_that_the_first_has_lost(
+    cluster, db, fault, again
+):
+    proxy = LosesReplies(cluster)
+    with adbc.connect(f"grpc://{proxy.address}") as connection, connection.cursor() as cursor:
+        cursor.execute(insert(2))
+        proxy.cut() if fault == "a cut" else db.execute("CREATE OR REPLACE TABLE t (a int)")
+        for _ in range(2 if again == "twice" else 1):
+            proxy.lose_reply(cursor, "COMMIT")
+        if again == "by an action":
+            assert told(connection.commit) == "08007"
+        else:
+            assert told(cursor.execute, "COMMIT") == "08007"
+            cursor.execute(insert(3))
+            connection.commit()
+            assert 3 in keys(db)
+    assert 2 not in keys(db)
+
+
+@pytest.mark.parametrize(
+    "texts",
+    [
+        [f"BEGIN; {insert(2)}", "COMMIT AND CHAIN"],
+        [f"BEGIN; {insert(2)}", "COMMIT; BEGIN"],
+        [f"BEGIN; {insert(2)}", "COMMIT; SELECT 1"],
+        ["BEGIN; CREATE OR REPLACE VIEW v AS SELECT 1; COMMIT", f"BEGIN; {insert(2)}; COMMIT"],
+    ],
+    ids=["chain", "begin", "query", "whole"],
+)
+def test_cli41_no_rollback_succeeds_after_a_commit_whose_reply_was_lost(cluster, db, texts):
+    proxy = LosesReplies(cluster)
+    uri = f"grpc://{proxy.address}"
+    with adbc.connect(uri, autocommit=True) as connection, connection.cursor() as cursor:
+        cursor.execute(texts[0])
+        proxy.lose_reply(cursor, texts[1])
+        # The driver takes the pass of a session that has yet to tell it.
+        connection.adbc_get_table_types()
+        proxy.cut()
+        assert [told(cursor.execute, "ROLLBACK") for _ in range(2)] == ["08007", None]
+    assert keys(db) == [1, 2]
+
+
+@pytest.mark.parametrize("autocommit", [False, True])
+def test_cli41_a_commit_whose_reply_arrived_is_not_doubted(db, proxy, autocommit):
+    uri = f"grpc://{proxy.address}"
+    with adbc.connect(uri, autocommit=autocommit) as connection, connection.cursor() as cursor:
+        cursor.execute(f"BEGIN; {insert(2)}; COMMIT AND CHAIN")
+        proxy.cut()
+        cursor.execute("COMMIT")
+    assert keys(db) == [1, 2]

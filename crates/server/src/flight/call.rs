@@ -26,6 +26,8 @@ pub struct Notes {
     /// It has changed something beyond its session, or may have.
     pub has_effects: AtomicBool,
     pub ends_transaction: AtomicBool,
+    /// Only its reply says what has become of a `COMMIT` in SQL.
+    pub answers_commit: AtomicBool,
     /// It tells a driver that is connecting that there are transactions.
     pub informs: AtomicBool,
     /// Its place among the answers that its connection is reading.
@@ -189,11 +191,15 @@ impl Call {
                 next_statement(session).await?;
             }
             let is_last = is_last && number == statements.len();
-            let loses_changes =
-                statement.is_commit() && session.has_failed() && session.has_uncommitted_changes();
+            let commits = statement.is_commit() && session.has_uncommitted_changes();
+            let loses_changes = commits && session.has_failed();
             self.note_effects(session);
             let drivers_block = session.drivers_block();
             let has_pass = !self.restrictions.is_stateless;
+            let ends = statement.is_commit() || statement.is_rollback();
+            if has_pass && !self.is_decided && (commits || ends && session.doubts_last_commit()) {
+                self.notes.answers_commit.store(true, Relaxed);
+            }
             if let Some(id) = drivers_block.filter(|_| !self.is_decided)
                 && let Err(error) = check_end_in_sql(session, id, statement, has_pass).await
             {
@@ -201,11 +207,6 @@ impl Call {
                 session.begin_for_driver(id);
                 return Err(error);
             }
-            let commits = statement.is_commit() && session.has_uncommitted_changes();
-            session
-                .flight_session
-                .has_sent_commit
-                .store(commits && drivers_block.is_none(), Relaxed);
             let executed = session.execute(statement, parameters.clone(), is_last).await;
             if drivers_block.is_some()
                 && executed.as_ref().err().is_none_or(|it| commits && !it.is_in_doubt())

@@ -17,7 +17,7 @@ use super::Server;
 use super::call::{Call, Ran};
 use super::client::Client;
 use super::contract::{Progress, ResultId};
-use super::pass::{Carried, Record};
+use super::pass::{Carried, Record, Reply};
 use super::results::{Delivery, Start};
 use super::transactions::{Ids, Scope, ended};
 use pivotwell_coordinator::listener::Seat;
@@ -42,8 +42,6 @@ pub struct FlightSession {
     pub may_be_in_block: AtomicBool,
     /// A call has shown that the client has no block from an earlier session.
     pub knows_block: AtomicBool,
-    /// See [`Carried::has_sent_commit`].
-    pub has_sent_commit: AtomicBool,
     /// As the last call left them.
     left: Mutex<(Carried, Tables, ArrowNumeric)>,
     pub record: Record,
@@ -131,7 +129,6 @@ impl FlightSession {
             is_uninformed,
             may_be_in_block,
             knows_block: false.into(),
-            has_sent_commit: false.into(),
             left,
             record,
             headers,
@@ -160,8 +157,8 @@ impl FlightSession {
     }
 
     /// The pass for the reply to a call that has just been served.
-    pub async fn carried(self: &Arc<Self>, may_be_missed: bool) -> Result<Carried> {
-        match self.record.update(|| self.state(), may_be_missed).await {
+    pub async fn carried(self: &Arc<Self>, reply: Reply) -> Result<Carried> {
+        match self.record.update(|| self.state(), reply).await {
             Err(error) if self.state().transaction.is_some() => self.failing(Err(error)).await,
             carried => carried.map_err(|error| {
                 error
@@ -174,9 +171,8 @@ impl FlightSession {
         let headers = self.headers.lock().clone();
         let is_uninformed = self.is_uninformed.load(Relaxed);
         let may_be_in_block = self.may_be_in_block.load(Relaxed);
-        let has_sent_commit = self.has_sent_commit.load(Relaxed);
         let left = self.left.lock().0.clone();
-        Carried { headers, is_uninformed, may_be_in_block, has_sent_commit, ..left }
+        Carried { headers, is_uninformed, may_be_in_block, ..left }
     }
 
     /// For a call that begins or ends a block, or that would name one if its client had any.

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use beginnings::{Correction, HandleOrigin, Mode};
 pub use endings::{EndRequest, Ending};
 use pivotwell_coordinator::session::{Remains, Session, lost_transaction};
-pub use record::{Record, ShownPasses};
+pub use record::{Record, Reply, ShownPasses};
 
 /// More would not fit in a header.
 const MAX_SETTINGS_BYTES: usize = 2048;
@@ -37,7 +37,7 @@ const OBEYED_HEADER: &str = "obeyed header ";
 const FIRST_VALUES: &str = "first values";
 const UNINFORMED: &str = "not told of transactions";
 const MAY_BE_IN_BLOCK: &str = "may have begun a transaction";
-const HAS_SENT_COMMIT: &str = "has sent a commit";
+const UNHEARD_COMMIT: &str = "unheard commit";
 const VERSION: &str = "pass version";
 
 /// Where a pass stands among the records of its login.
@@ -74,8 +74,8 @@ pub struct Carried {
     pub is_uninformed: bool,
     /// The pass is from the end of a block. The client may have begun the next, and missed that pass.
     pub may_be_in_block: bool,
-    /// The last statement was the `COMMIT` of a block of SQL with changes.
-    pub has_sent_commit: bool,
+    /// The client may not know what has become of its last `COMMIT` of changes.
+    pub has_unheard_commit: bool,
     /// The open block, with the id by which the client knows it.
     pub transaction: Option<(u64, Remains)>,
     /// That block has changes in this very session. No pass carries this.
@@ -91,6 +91,7 @@ impl Carried {
             settings: session.changed_variables(),
             has_lost_settings: session.has_lost_settings(),
             transaction: session.remains().map(|remains| (id, remains)),
+            has_unheard_commit: session.doubts_last_commit(),
             has_own_changes: session.tables().catalog().has_changes(),
             ..Self::default()
         }
@@ -129,7 +130,8 @@ impl Carried {
         }
         if let Some((id, remains)) = self.transaction {
             session.take_over(id, remains)?;
-        } else if self.has_sent_commit {
+        }
+        if self.has_unheard_commit {
             session.doubt_last_commit();
         }
         if self.has_lost_settings {
@@ -165,7 +167,7 @@ impl Carried {
         }
         pairs.extend(self.is_uninformed.then(|| (UNINFORMED.into(), String::new())));
         pairs.extend(self.may_be_in_block.then(|| (MAY_BE_IN_BLOCK.into(), String::new())));
-        pairs.extend(self.has_sent_commit.then(|| (HAS_SENT_COMMIT.into(), String::new())));
+        pairs.extend(self.has_unheard_commit.then(|| (UNHEARD_COMMIT.into(), String::new())));
         pairs.push((VERSION.into(), serde_json::to_string(&self.version).unwrap_or_default()));
         URL_SAFE_NO_PAD.encode(serde_json::to_vec(&pairs).unwrap_or_default())
     }
@@ -178,7 +180,7 @@ impl Carried {
             match &*name {
                 TOO_LONG => carried.has_lost_settings = true,
                 MAY_BE_IN_BLOCK => carried.may_be_in_block = true,
-                HAS_SENT_COMMIT => carried.has_sent_commit = true,
+                UNHEARD_COMMIT => carried.has_unheard_commit = true,
                 UNINFORMED => carried.is_uninformed = true,
                 TRANSACTION => carried.transaction = Some(serde_json::from_str(&value).ok()?),
                 FIRST_VALUES => carried.first_values = Some(serde_json::from_str(&value).ok()?),

@@ -31,7 +31,7 @@ use super::flight_session::FlightSession;
 use super::incoming::Allowance;
 use super::jdbc_times::JvmZone;
 use super::outgoing::{Permitted, permit};
-use super::pass::{Carried, Record};
+use super::pass::{Carried, Record, Reply};
 use super::service::Service;
 use super::transactions;
 use super::{CALLS_AT_ONCE, READS_AT_ONCE, Server};
@@ -128,7 +128,11 @@ impl Visit {
         if is_get && client.has_pass && !notes.informs.load(Relaxed) {
             return Ok(response);
         }
-        let mut carried = flight_session.carried(is_put || notes.must_record.load(Relaxed)).await;
+        let reply = Reply {
+            may_be_missed: is_put || notes.must_record.load(Relaxed),
+            answers_commit: notes.answers_commit.load(Relaxed),
+        };
+        let mut carried = flight_session.carried(reply).await;
         if notes.ends_transaction.load(Relaxed) && client.is_adbc() {
             match &mut carried {
                 Ok(carried) => carried.may_be_in_block = true,
@@ -205,7 +209,7 @@ impl Visit {
             return Ok(flight_session.clone());
         }
         let pass = match (earlier, shown_in(headers)) {
-            (Some(terminated), _) => Some(terminated.carried(false).await?),
+            (Some(terminated), _) => Some(terminated.carried(Reply::default()).await?),
             (_, None) if headers.contains_key(SESSION_HEADER) => {
                 return Err(malformed("the session's header is not from a pass"));
             }

@@ -76,6 +76,10 @@ impl Session {
         self.commit_is_in_doubt = true;
     }
 
+    pub fn doubts_last_commit(&self) -> bool {
+        self.commit_is_in_doubt
+    }
+
     /// Until [`Self::take_block_back`], the session is as if its block had never begun.
     pub fn set_block_aside(&mut self) -> Option<Aside> {
         let block = self.transaction.take()?;

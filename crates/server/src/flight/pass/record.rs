@@ -38,6 +38,14 @@ pub struct Record {
     state: tokio::sync::Mutex<State>,
 }
 
+/// The one that is to have a pass.
+#[derive(Clone, Copy, Default)]
+pub struct Reply {
+    pub may_be_missed: bool,
+    /// A client that does not show its pass has an [unheard commit](Carried::has_unheard_commit).
+    pub answers_commit: bool,
+}
+
 #[derive(Default)]
 struct State {
     /// What the next session would begin with. `None` if a record may or may not have been made.
@@ -125,7 +133,7 @@ impl Record {
     pub async fn update(
         &self,
         now: impl FnOnce() -> Carried,
-        may_be_missed: bool,
+        Reply { may_be_missed, answers_commit }: Reply,
     ) -> Result<Carried> {
         let state = &mut *self.state.lock().await;
         self.renew_continuity(state).await;
@@ -141,10 +149,12 @@ impl Record {
         let mut now = Carried { version, ..now() };
         let has_drivers_changes =
             matches!(now.transaction, Some((_, Remains::Lost { is_chained: true })));
-        let is_news = !state.known.take().is_some_and(|it| it.means_the_same(&now));
+        let is_news =
+            !state.known.take().is_some_and(|it| it.means_the_same(&now)) || answers_commit;
         if is_news && (may_be_missed || has_drivers_changes || state.is_recorded) {
             state.is_recorded = true;
-            let entry = self.write(now.clone(), state).await?;
+            let has_unheard_commit = now.has_unheard_commit || answers_commit;
+            let entry = self.write(Carried { has_unheard_commit, ..now.clone() }, state).await?;
             (state.records, state.is_shared) = (entry.state.version.records, entry.is_shared);
             now.version.records = state.records;
         }

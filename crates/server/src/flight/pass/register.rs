@@ -121,11 +121,7 @@ impl Register {
         let direct: Vec<&Entry> = later.iter().filter(is_direct).copied().collect();
         let is_shared = client.is_shared || direct.iter().any(|it| it.is_shared);
         let mut now = direct.last().filter(|_| !is_shared).map_or(pass, |it| &it.state).clone();
-        // With the pass of its reply, the client knows how the commit has ended.
-        now.has_sent_commit = match is_shared {
-            true => direct.iter().any(|it| it.state.has_sent_commit),
-            false => direct.last().is_some_and(|it| it.state.has_sent_commit),
-        };
+        now.has_unheard_commit |= is_shared && direct.iter().any(|it| it.state.has_unheard_commit);
 
         let blocks = [own].into_iter().chain(later.iter().map(|it| &it.state));
         let mut blocks = blocks.filter_map(|it| it.transaction.as_ref());
