@@ -1,4 +1,4 @@
-# cli35: Arrow's JDBC driver reads times hours off, on a JVM outside UTC (open)
+# cli35: Arrow's JDBC driver reads times hours off, on a JVM outside UTC
 
 **Found by** an independent test of the clients.
 
@@ -9,6 +9,21 @@
 **Tried.** To send this driver its times as text, unless the session names UTC. With 18.3 and 19.0 in Berlin, `getTimestamp`, `getTime`, `getObject` and `getString` were then right.
 But `getTimestamp` of a NULL text throws, so every program that reads such a column would fail, also in UTC. It was taken out.
 
-**Left to try.** To send a `timestamp` in the zone that the URL names, and to refuse times until one is named. That does nothing for `time`, and fails `SELECT *` for programs that are right today.
+**Why no default is right.** The driver's source has no type that every JVM reads alike: each time getter uses the JVM's zone, and the text of an instant must already be in it. JVMs in UTC and in Berlin send the same calls.
+So an answer that is right for one is wrong for the other, and only a refusal is safe for both.
 
-**Test.** `test_cli35_…` in `tests/bugs/test_arrow_java.py` is expected to fail.
+**Fix.** The URL's `timezone`, which is also the driver's own calendar, is taken for the JVM's zone. The session's zone is not, since `SET` can make it any other.
+Without one, a query that returns a time gets 0A000. With one, each page is converted as it is sent:
+
+| Column | Sent as |
+|---|---|
+| `timestamptz` | The same instant, in the JVM's zone |
+| `timestamp` | The instant at which that zone's clocks show it |
+| `time` | The same for 1970-01-01: to version 19 as an Arrow time, and to 18 as a timestamp, since another Java client can look like that one |
+
+The `FlightInfo` keeps the query's types, so the driver still reports `TIMESTAMP` and `TIME`. Arrays are left alone, since the driver hands out their elements unconverted.
+
+**Cost.** A program on a UTC JVM, which was right, must add `timezone=UTC`. Outside UTC, pages with times are decoded and encoded once more, and a `LocalDateTime` in a skipped hour moves as a `Timestamp` does.
+A URL that names another zone than the JVM's still shifts values, as the driver then does to dates too.
+
+**Tests.** `test_cli35_…` in `tests/bugs/test_arrow_java.py`, with both versions in three zones. **Second try.** None yet.

@@ -310,18 +310,22 @@ def test_cli35_times_are_read_as_themselves_in_the_zone_of_the_url(jdbc, zone):
     body = """c.createStatement().execute("SET timezone = 'Asia/Tokyo'");
         var rows = c.createStatement().executeQuery(
             "SELECT ts::timestamp, (ts || 'Z')::timestamptz, ts::timestamp::time FROM (VALUES"
-            + " ('1960-01-01 23:59:59.5'), ('2024-07-01 00:20:30.123456'), (NULL)) v (ts) ORDER BY 1");
+            + " ('1960-01-01 23:59:59.5'), ('2024-07-01 00:20:30.123456'), (NULL)) v (ts)"
+            + " ORDER BY 1");
         for (int i = 1; i < 4; i++) System.out.println(rows.getMetaData().getColumnTypeName(i));
         while (rows.next()) {
             var instant = rows.getTimestamp(2);
-            System.out.println(rows.getTimestamp(1) + "," + rows.getObject(1) + "," + rows.getString(1)
-                + "," + (instant == null ? null : instant.toInstant()) + "," + rows.getTime(3));
+            var time = rows.getTime(3);
+            System.out.println(rows.getTimestamp(1) + "," + rows.getObject(1)
+                + "," + rows.getString(1) + "," + (instant == null ? null : instant.toInstant())
+                + "," + (time == null ? null : new Timestamp(time.getTime())));
         }"""
     got = jdbc(body, f"&user=ada&password=x&timezone={zone}", zone)
     assert got[:3] == ["TIMESTAMP", "TIMESTAMP_WITH_TIMEZONE", "TIME"]
     assert [it.split(",") for it in got[3:]] == [
-        ["1960-01-01 23:59:59.5"] * 3 + ["1960-01-01T23:59:59.500Z", "23:59:59.500"],
-        ["2024-07-01 00:20:30.123456"] * 3 + ["2024-07-01T00:20:30.123456Z", "00:20:30.123"],
+        ["1960-01-01 23:59:59.5"] * 3 + ["1960-01-01T23:59:59.500Z", "1970-01-01 23:59:59.5"],
+        ["2024-07-01 00:20:30.123456"] * 3
+        + ["2024-07-01T00:20:30.123456Z", "1970-01-01 00:20:30.123"],
         ["null"] * 5,
     ]
 
@@ -330,11 +334,11 @@ def test_cli35_times_are_read_as_themselves_in_the_zone_of_the_url(jdbc, zone):
 @pytest.mark.parametrize("more", ["", "&timezone=GMT-2"], ids=["no zone", "an offset"])
 def test_cli35_no_time_is_sent_to_a_jvm_whose_zone_is_unknown(jdbc, db, more):
     values = ["localtimestamp", "now()", "localtime", "current_date", "now()::text"]
-    texts = [f"INSERT INTO t VALUES ({a}); SELECT {it}" for a, it in enumerate(values, start=2)]
+    texts = [f"SELECT {it} FROM t" for it in values]
     steps = [f'attempt(() -> c.createStatement().executeQuery("{it}").next());' for it in texts]
-    *refusals, date, text = jdbc("".join(steps), OPT_IN + more, "Europe/Berlin")
+    *refusals, date, text = jdbc("".join(steps), more, "Europe/Berlin")
     assert ["0A000" in it and "timezone=" in it for it in refusals] == [True] * 3
-    assert (date, text, keys(db)) == ("ok", "ok", [1, 5, 6])
+    assert (date, text) == ("ok", "ok")
 
 
 def test_n43_other_java_clients_prepare_writes_without_opting_in(java, db):

@@ -291,6 +291,7 @@ def test_cli40_a_repeated_commit_confirms_nothing_that_the_first_has_lost(
             assert told(connection.commit) == "08007"
         else:
             assert told(cursor.execute, "COMMIT") == "08007"
+            assert [told(cursor.execute, "ROLLBACK") for _ in range(2)] == ["08007", None]
             cursor.execute(insert(3))
             connection.commit()
             assert 3 in keys(db)
