@@ -23,6 +23,8 @@ Without one, a query that returns a time gets 0A000. With one, each page is conv
 
 The `FlightInfo` keeps the query's types, so the driver still reports `TIMESTAMP` and `TIME`. Arrays are left alone, since the driver hands out their elements unconverted.
 
+**What failed.** With two coordinators, version 18 read every row unconverted: it fetches from a location on a new connection, without the cookie that tells it from other clients. It is now given no locations for such an answer.
+
 **Cost.** A program on a UTC JVM, which was right, must add `timezone=UTC`. Outside UTC, pages with times are decoded and encoded once more, and a `LocalDateTime` in a skipped hour moves as a `Timestamp` does.
 A URL that names another zone than the JVM's still shifts values, as the driver then does to dates too.
 

@@ -5,7 +5,8 @@ import subprocess
 import pytest
 
 from harness import maven
-from harness.cluster import Cluster
+from harness.cluster import Cluster, wait_until
+from harness.flight import bare, query
 from harness.proxy import Proxy
 from tests.bugs import known_issue
 
@@ -13,6 +14,7 @@ from tests.bugs import known_issue
 each_jdbc = pytest.mark.parametrize("version", ["18.3.0", "19.0.0"])
 OPT_IN = "&pivotwell.arrow_jdbc_writes=on"
 ADBC = "org.apache.arrow.adbc:adbc-driver-flight-sql:0.20.0"
+FROM_WORKERS = "SELECT timestamp '2024-07-01 12:20', sum(x) FROM generate_series(1, 1000000) x"
 
 PROGRAM = """
 import java.sql.*;
@@ -339,6 +341,23 @@ def test_cli35_no_time_is_sent_to_a_jvm_whose_zone_is_unknown(jdbc, db, more):
     *refusals, date, text = jdbc("".join(steps), more, "Europe/Berlin")
     assert ["0A000" in it and "timezone=" in it for it in refusals] == [True] * 3
     assert (date, text) == ("ok", "ok")
+
+
+@each_jdbc
+def test_cli35_times_are_also_right_beside_another_coordinator(tmp_path, java, version):
+    with Cluster(tmp_path / "cluster", workers=1, coordinators=2) as two:
+        wait_until(lambda: has_locations(two), "the coordinators to meet")
+        url = f"jdbc:arrow-flight-sql://{two.addresses['flight']}/?useEncryption=false"
+        body = f"""var c = DriverManager.getConnection("{url}&timezone=Asia/Tokyo");
+            var rows = c.createStatement().executeQuery("{FROM_WORKERS}");
+            rows.next();
+            System.out.println(rows.getTimestamp(1));"""
+        driver = maven.jar(f"org.apache.arrow:flight-sql-jdbc-driver:{version}")
+        assert java(driver, body, zone="Asia/Tokyo") == ["2024-07-01 12:20:00.0"]
+
+
+def has_locations(cluster: Cluster) -> bool:
+    return bool(bare(cluster).get_flight_info(query(FROM_WORKERS)).endpoints[0].locations)
 
 
 def test_n43_other_java_clients_prepare_writes_without_opting_in(java, db):

@@ -46,9 +46,6 @@ impl JvmZone {
             Field::new(it.name(), self.sent_type(it.data_type(), is_surely_jdbc), true)
         };
         let sent = Arc::new(Schema::new(schema.fields().iter().map(field).collect::<Vec<_>>()));
-        if sent == schema {
-            return messages;
-        }
         let mut is_first = true;
         let convert = move |page: FlightData| {
             let (zone, schema, sent) = (self.clone(), schema.clone(), sent.clone());
@@ -59,6 +56,10 @@ impl JvmZone {
             })
         };
         messages.and_then(convert).boxed()
+    }
+
+    pub fn converts_any(&self, schema: &Schema) -> bool {
+        schema.fields().iter().any(|it| self.sent_type(it.data_type(), false) != *it.data_type())
     }
 
     fn sent_type(&self, own: &DataType, is_surely_jdbc: bool) -> DataType {

@@ -254,6 +254,12 @@ impl Service {
         if ![&own.member.flight, &own.member.sql].contains(&&self.reached_as) {
             return Vec::new();
         }
+        // Version 18 of the JDBC driver shows no cookie on another connection, and so is not known there.
+        let is_converted =
+            self.jvm_zone.as_ref().is_some_and(|it| it.converts_any(&delivery.schema));
+        if is_converted && !self.client.is_surely_jdbc() {
+            return Vec::new();
+        }
         let scheme = if self.peer.encrypted { "grpc+tls" } else { "grpc+tcp" };
         // Both ports speak Flight SQL. To a remote client, loopback is its own machine.
         let leads_there = |address: &&String| is_local(self.peer.ip) || !is_loopback(address);
@@ -335,7 +341,7 @@ impl Service {
         };
         let schema = delivery.schema.clone();
         let mut messages = results.read(delivery, position.bookmark(), confirmations);
-        if let Some(zone) = self.jvm_zone.clone() {
+        if let Some(zone) = self.jvm_zone.clone().filter(|it| it.converts_any(&schema)) {
             messages = zone.convert(messages, schema, self.client.is_surely_jdbc());
         }
         self.notes.read.get_or_init(|| permit);
