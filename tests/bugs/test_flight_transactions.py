@@ -56,6 +56,20 @@ def test_cli32_so_does_one_that_nothing_links_to_that_transaction(db, proxy, rel
     assert keys(db) == [1, 2]
 
 
+def test_cli42_a_late_write_does_not_run_once_its_transaction_is_rolled_back(db, proxy):
+    client = go(proxy)
+    write = client.prepare(insert(2))
+    proxy.cut()
+    transaction = client.begin()
+    proxy.cut()
+    # The same client, on the connections before and after a break that the server does not notice.
+    client.client.list_actions()
+    go(proxy).end(transaction, commit=False)
+    assert (told(client.update, write), keys(db)) == ("25P02", [1])
+    client.update(write)
+    assert keys(db) == [1, 2]
+
+
 def after_a_lost_transaction(proxy: Proxy, is_linked: bool) -> tuple[SqlClient, bytes, bytes]:
     """A client whose handle has run again, with that and the transaction, whose end is unsent."""
     client = go(proxy)

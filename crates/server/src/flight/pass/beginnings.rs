@@ -128,10 +128,14 @@ pub enum HasBlock {
 
 /// Those of Go's clients.
 #[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct OpenBlocks {
     /// Each with its number among those begun.
     open: VecDeque<(u64, OpenBlock)>,
     pub begun: u64,
+    /// How often a doubt has been removed otherwise than by a block's end in its own session. Only
+    /// that shows that the block was another client's.
+    pub given_up: u64,
     /// The number of the last that was dropped for lack of room.
     dropped: u64,
     /// They replace what the handles of their sessions say.
@@ -141,7 +145,9 @@ pub struct OpenBlocks {
 impl OpenBlocks {
     /// A client has one at a time.
     pub fn begin(&mut self, block: OpenBlock) {
+        let before = self.open.len();
         self.open.retain(|(_, it)| !it.sessions.iter().any(|it| block.sessions.contains(it)));
+        self.given_up += u64::from(self.open.len() < before);
         self.begun += 1;
         self.open.push_back((self.begun, block));
         if self.open.len() > MOST_OPEN_BLOCKS {
@@ -149,7 +155,9 @@ impl OpenBlocks {
         }
     }
 
-    pub fn end(&mut self, id: u64) {
+    pub fn end(&mut self, id: u64, session: i64) {
+        let is_anothers = |(_, it): &(_, OpenBlock)| it.id == id && !it.sessions.contains(&session);
+        self.given_up += u64::from(self.open.iter().any(is_anothers));
         self.open.retain(|(_, it)| it.id != id);
     }
 
@@ -179,6 +187,7 @@ impl OpenBlocks {
     /// The handle's client has no block but `own`, or has been told of its loss.
     pub fn clear(&mut self, handle: &HandleOrigin, own: Option<u64>, continuity: &str) {
         self.open.retain(|(_, it)| Some(it.id) == own || !it.sessions.contains(&handle.session));
+        self.given_up += 1;
         let own = self.open.iter_mut().filter(|(_, it)| Some(it.id) == own);
         own.for_each(|(_, it)| it.sessions.push(handle.session));
         let (blocks_begun, continuity) = (self.begun, continuity.into());

@@ -13,7 +13,7 @@ use pivotwell_coordinator::session::Remains;
 use pivotwell_protocol::Result;
 use tokio::time::Instant;
 
-use super::beginnings::{Corrections, Moment};
+use super::beginnings::{Corrections, Moment, OpenBlocks};
 use super::register::{Entry, Newcomer, Register};
 use super::{Carried, Version};
 use crate::flight::Server;
@@ -61,9 +61,9 @@ struct State {
     /// The client may have the handle of a write.
     may_hold_writes: bool,
     corrections: Corrections,
-    /// How many of Go's blocks had been recorded when the session began.
-    blocks_begun: u64,
-    /// Its own among them.
+    /// Go's blocks as the session began, if its client is Go's.
+    first_blocks: OpenBlocks,
+    /// Its own.
     open_block: Option<u64>,
     /// Those whose handles its client has shown, the latest first.
     earlier_sessions: VecDeque<i64>,
@@ -96,7 +96,9 @@ impl Record {
         let found = self.look(state, self.row(client.has_pass)).await?;
         let mut register = Register::read(found.text.as_deref().unwrap_or_default());
         state.endings_seen[usize::from(client.has_pass)] = register.endings.count;
-        state.blocks_begun = register.open_blocks.begun;
+        if client.may_omit_transaction() {
+            state.first_blocks = std::mem::take(&mut register.open_blocks);
+        }
         match &mut pass {
             Some(pass) => register.corrections.apply(pass),
             None => register = Register::default(),

@@ -35,7 +35,7 @@ impl Record {
             let wanted = if is_split { Ending::Rollback } else { request.wanted };
             let ending = register.endings.decide(EndRequest { wanted, ..request }, heard);
             if !request.is_sql {
-                register.open_blocks.end(request.id);
+                register.open_blocks.end(request.id, own);
             }
             (if wanted == request.wanted { ending } else { wanted }, register.endings.count)
         };
@@ -106,7 +106,8 @@ impl Record {
     /// A block that stays in the record can only cause a refusal, so this does not fail.
     pub async fn close_block(&self, id: u64, has_pass: bool) {
         if self.state.lock().await.open_block.take_if(|it| *it == id).is_some() {
-            let closing = self.change(self.row(has_pass), move |it| it.open_blocks.end(id));
+            let own = self.id;
+            let closing = self.change(self.row(has_pass), move |it| it.open_blocks.end(id, own));
             let _ = timeout(OPTIONAL_RECORD_TIMEOUT, closing).await;
         }
     }
@@ -115,7 +116,7 @@ impl Record {
     pub async fn handle_origin(&self) -> HandleOrigin {
         let state = &mut *self.state.lock().await;
         self.renew_continuity(state).await;
-        let (blocks_begun, continuity) = (state.blocks_begun, state.continuity.clone());
+        let (blocks_begun, continuity) = (state.first_blocks.begun, state.continuity.clone());
         HandleOrigin { session: self.id, prepared: Moment::now(), blocks_begun, continuity }
     }
 
@@ -139,10 +140,17 @@ impl Record {
         }
         let (row, deadline) = (self.row(has_pass), Instant::now() + OTHERS_BLOCKS_TIMEOUT);
         let may_wait = !is_known && state.first_refusal.is_none();
+        let first = &mut state.first_blocks;
+        let had_doubt = first.judge(handle, first.begun) != HasBlock::No;
         let (is_doubted, continuity) = loop {
             let found = self.read(row).await?;
             let blocks = Register::read(&found.text.unwrap_or_default()).open_blocks;
-            match blocks.judge(handle, state.blocks_begun) {
+            // Its client may have left this connection, and rolled the block back on the next.
+            if had_doubt && !is_known && first.given_up != blocks.given_up {
+                first.given_up = blocks.given_up;
+                return Ok(true);
+            }
+            match blocks.judge(handle, first.begun) {
                 HasBlock::Perhaps if may_wait && Instant::now() < deadline => {
                     sleep(BETWEEN_LOOKS).await;
                 }
