@@ -14,4 +14,6 @@ A list of words alone was rejected: beside `.csv` files, a mark of any name is h
 **Test.** `test_lak24_…` in `tests/lake/test_csv.py`.
 
 **Second try.** A partition with only a mark held, as a filter does not narrow the listing of CSV. But `trigger` or `NO_DATA` beside `000000_0` was refused,
-and so was a load of a folder with nothing else. Now a name without a number is no data beside numbered ones, nor is a word in capitals that is alone.
+and so was a load of a folder with nothing else. Now a name without a number is no data beside numbered ones, and more words are marks.
+Taking any lone word in capitals for one was tried, and let an emptied `SCANS` count 0. A file that is the location itself, such as `week_end`, is never a mark.
+An emptied `b.dat` among `.csv` files is still taken for one.

@@ -10,3 +10,6 @@
 Refusing the `CREATE` was rejected, since it would break the tables of lak18, which are right.
 
 **Test.** `test_lak25_…` in `tests/lake/test_csv.py`.
+
+**Second try.** Words, numbers, dates and empty fields in the folder's place were refused. A field that could lie in the folder's period is read:
+a date of the fifth under `day=5`, and any `timestamp` under a day, which may be another zone's.

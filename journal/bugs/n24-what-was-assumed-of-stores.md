@@ -25,4 +25,4 @@ a two-thousandth of the file's size in memory, and two rows of the history, of w
 **Tests.** `test_n24_…` in `tests/bugs/test_other_stores.py`. `n24_…` in `part_sizes.rs` has the sizes. The suite does not run the second export, which takes 50 GiB.
 It was run once, with 27 GB and a local server that wants equal parts: 5,108 parts were refused, and then 4,000 of as many bytes in all were taken.
 
-**Second try.** Renewed keys, 1,500 keys of which most had `//`, `Retry-After` and an unknown transform held. A pause of over 20 s is not waited for. Directory buckets and equal parts were not tried.
+**Second try.** Renewed keys, 1,500 keys of which most had `//`, `Retry-After` and an unknown transform held. A pause of over 20 s is not waited for. Directory buckets and equal parts were not tried, the second for want of disk.

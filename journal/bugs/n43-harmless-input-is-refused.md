@@ -29,3 +29,5 @@ and the others do not, so only a client that returns it is refused now. The test
 
 **The `coalesce`, looked at again.** It is refused only if `price` is a plain `numeric`. The plan could round the computed branch alone. But it would then round before a `DISTINCT` or a sort, and a tiny
 quotient, which is refused today, would become 0 in silence. So it was not built. `round(…, 20)` mends a query, as the error says. `test_n43_…` in `tests/test_rounded_numerics.py` is expected to fail.
+
+**The titles' second try.** A sample was saved in 67 ways, and read by a table and by `COPY`. Each title was named as one, lines of spaces were passed over, and nothing new was refused.

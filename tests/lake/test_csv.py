@@ -712,7 +712,7 @@ def test_lak23_a_load_of_parquet_enters_its_columns_folders(client, name, folder
     assert client.run(f"SELECT * FROM {name} ORDER BY 2").rows == [(1, 2), (1, None)]
 
 
-@pytest.mark.parametrize("files", [["scans.dat"], ["000000_0"], ["north", "south"]])
+@pytest.mark.parametrize("files", [["scans.dat"], ["000000_0"], ["SCANS"], ["north", "south"]])
 def test_lak24_an_emptied_file_needs_no_twin(client, name, folder, files):
     for file in files:
         folder(file, b"id\n1\n")
@@ -721,6 +721,15 @@ def test_lak24_an_emptied_file_needs_no_twin(client, name, folder, files):
     assert client.run(f"SELECT count(*) FROM {name}").rows == [(len(files),)]
     folder(files[0], b"")
     assert_fails(client, f"SELECT count(*) FROM {name}", "22P04", files[0])
+
+
+def test_lak24_a_file_that_is_the_location_is_no_mark(client, name, folder):
+    folder("week_end", b"id\n1\n")
+    client.execute(create(name, f"{folder.location}/week_end", "CSV"))
+    folder("week_end", b"")
+    # In a bucket, such an object may stand for an empty folder.
+    sqlstate = "58P01" if folder.location.startswith("s3:") else "22P04"
+    assert_fails(client, f"SELECT count(*) FROM {name}", sqlstate, "week_end")
 
 
 @pytest.mark.parametrize("mark", ["load.trg", "NO_DATA", "trigger"])

@@ -28,11 +28,12 @@ const UNFINISHED: [&str; 7] =
 const BACKUPS: [&str; 4] = ["backup", "bak", "old", "orig"];
 
 /// Words in the names of the empty files by which jobs signal.
-const MARKS: [&str; 18] = [
+const MARKS: [&str; 20] = [
     "complete",
     "completed",
     "ctl",
     "done",
+    "empty",
     "end",
     "eof",
     "finished",
@@ -40,6 +41,7 @@ const MARKS: [&str; 18] = [
     "keep",
     "lock",
     "marker",
+    "nodata",
     "ok",
     "placeholder",
     "ready",
@@ -51,9 +53,11 @@ const MARKS: [&str; 18] = [
 
 /// Whether a file has the name of a job's mark, or of a folder's.
 pub fn is_named_as_a_mark(location: &str) -> bool {
-    let shape = shape_of(location);
+    let shape = shape_of(location).to_lowercase();
+    let mut words = shape.split(['.', '_', '-']);
     shape.contains('=')
-        || shape.to_lowercase().split(['.', '_', '-']).any(|word| MARKS.contains(&word))
+        || MARKS.contains(&&*words.clone().join(""))
+        || words.any(|it| MARKS.contains(&it))
 }
 
 /// What the names of some CSV files with bytes look like.
@@ -91,11 +95,7 @@ impl NameShapes {
     /// Whether an empty file is more likely one more of them than the mark of a job or of a folder.
     pub fn fit(&self, location: &str) -> bool {
         let own = Name::of(location);
-        let may_be_data = match self.plainest {
-            Some(plainest) => plainest <= own && own != Name::WithExtension,
-            // Marks are mostly words in capitals, as `NO_DATA` is.
-            None => own != Name::Word || name_of(location).contains(char::is_lowercase),
-        };
+        let may_be_data = self.plainest.is_none_or(|it| it <= own && own != Name::WithExtension);
         self.shapes.contains(&shape_of(location)) || (may_be_data && !is_named_as_a_mark(location))
     }
 }

@@ -22,7 +22,11 @@ pub(super) async fn check(
     let shapes = LazyCell::new(|| {
         NameShapes::of(files.iter().filter(|it| it.size.0 > 0).map(|it| &*it.location))
     });
-    let is_data = |file: &&File| search.has_extension(&file.location) || shapes.fit(&file.location);
+    let is_data = |file: &&File| {
+        file.location == location
+            || search.has_extension(&file.location)
+            || shapes.fit(&file.location)
+    };
     // Other empty files are marks, such as `DONE`.
     let emptied: Vec<_> = files.iter().filter(|file| file.size.0 == 0).filter(is_data).collect();
     for file in emptied {
