@@ -41,3 +41,8 @@ def test_no_plan_of_the_suite_shows_an_internal_name(connection):
 def test_a_step_is_written_as_in_the_query(connection, sql, line):
     plan = plan_of(connection, sql)
     assert re.search(line, plan) and "__" not in plan, plan
+
+
+def test_sql37_a_rare_constant_leaves_the_rest_in_the_querys_words(connection):
+    sql = "SELECT timestamp '2000-01-01' + k * interval '1 microsecond' FROM a"
+    assert "'0.000001000 secs'" in plan_of(connection, sql)

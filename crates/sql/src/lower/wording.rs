@@ -7,6 +7,7 @@ use std::ops::ControlFlow;
 
 use arrow::array::Array;
 use arrow::datatypes::DataType;
+use arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::logical_expr::{Case, Expr, binary_expr, cast, try_cast};
@@ -56,9 +57,7 @@ pub(super) fn as_written(
     });
     // This comes second, since a cast is known by its constant.
     let written = written.data()?.transform_up(as_digits).data()?;
-    let Ok(mut sql) =
-        Unparser::new(&CustomDialect::default()).with_pretty(true).expr_to_sql(&written)
-    else {
+    let Ok(mut sql) = unparse(&written) else {
         return Ok(written.to_string());
     };
     let _ = visit_expressions_mut(&mut sql, |node| {
@@ -68,6 +67,10 @@ pub(super) fn as_written(
         ControlFlow::<()>::Continue(())
     });
     Ok(sql.to_string())
+}
+
+fn unparse(expr: &Expr) -> Result<ast::Expr> {
+    Unparser::new(&CustomDialect::default()).with_pretty(true).expr_to_sql(expr)
 }
 
 fn without_internals(node: &Expr) -> Option<Expr> {
@@ -112,6 +115,15 @@ fn as_digits(node: Expr) -> Result<Transformed<Expr>> {
         Expr::Literal(ScalarValue::Struct(number), _) if is_plain_numeric(number.data_type()) => {
             let digits = ScalarValue::try_from_array(&number.flatten().1[0], 0)?;
             Transformed::yes(Column::new_unqualified(digits.to_string()).into())
+        }
+        // A constant that DataFusion cannot write would leave all around it in the engine's words.
+        Expr::Literal(value, _) if unparse(&node).is_err() => {
+            let (one, options) =
+                (value.to_array()?, FormatOptions::new().with_display_error(false));
+            let text =
+                ArrayFormatter::try_new(&one, &options).and_then(|it| it.value(0).try_to_string());
+            let quoted = format!("'{}'", text.unwrap_or_else(|_| value.to_string()));
+            Transformed::yes(Column::new_unqualified(quoted).into())
         }
         _ => Transformed::no(node),
     })
