@@ -17,3 +17,5 @@ A list of words alone was rejected: beside `.csv` files, a mark of any name is h
 and so was a load of a folder with nothing else. Now a name without a number is no data beside numbered ones, and more words are marks.
 Taking any lone word in capitals for one was tried, and let an emptied `SCANS` count 0. A file that is the location itself, such as `week_end`, is never a mark.
 An emptied `b.dat` among `.csv` files is still taken for one.
+
+**Open.** A table keeps no list of the files that once had bytes, and an empty `b.dat` looks like an empty `load.trg`. To refuse both would refuse ordinary folders. One test of it is expected to fail.

@@ -15,3 +15,5 @@ So do `infinity`, `NULL` and `n/a` above numbers or dates. Leading empty fields 
 
 **Second try.** 300 exports of pairs of ten types, with and without NULLs, and 66 files of pandas. Of headers that had been read, only `a,,c` and `null,n/a` were refused, as was meant.
 A first row of words and JSON or arrays was still lost, and now speaks for a row. One of words and intervals is not told from names such as `30 days`.
+
+**Open.** `Hull,north` above `Dover,south` has the same bytes as a file with a header, so no reader can tell. To refuse it would refuse every table of texts that has a header. One test of it is expected to fail.

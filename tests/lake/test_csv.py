@@ -5,6 +5,7 @@ from decimal import Decimal
 
 import pytest
 
+from tests.bugs import known_issue
 from tests.lake.conftest import assert_fails, create
 
 
@@ -723,6 +724,16 @@ def test_lak24_an_emptied_file_needs_no_twin(client, name, folder, files):
     assert_fails(client, f"SELECT count(*) FROM {name}", "22P04", files[0])
 
 
+@known_issue("an emptied file of another extension is taken for a mark", fails_with="DID NOT RAISE")
+def test_lak24_nor_does_one_of_another_extension(client, name, write, tmp_path):
+    write(a="id\n1\n")
+    (tmp_path / "b.dat").write_text("id\n2\n")
+    client.execute(create(name, tmp_path, "CSV"))
+    assert client.run(f"SELECT count(*) FROM {name}").rows == [(2,)]
+    (tmp_path / "b.dat").write_text("")
+    assert_fails(client, f"SELECT count(*) FROM {name}", "22P04", "b.dat")
+
+
 def test_lak24_a_file_that_is_the_location_is_no_mark(client, name, folder):
     folder("week_end", b"id\n1\n")
     client.execute(create(name, f"{folder.location}/week_end", "CSV"))
@@ -802,6 +813,13 @@ def test_lak11_a_folder_names_a_field_with_spaces_around(client, name, folder):
 )
 def test_led19_a_first_row_with_nulls_is_no_header(client, name, tmp_path, rows, columns):
     test_led2_a_first_row_is_not_taken_for_a_header(client, name, tmp_path, rows, columns)
+
+
+@known_issue("a first row of only words is taken for a header", fails_with=r"assert \[\(1,\)\] ==")
+def test_led19_a_first_row_of_words_is_no_header(client, name, write, tmp_path):
+    write(a="Hull,north\nDover,south\n")
+    client.execute(create(name, tmp_path, "CSV"))
+    assert client.run(f"SELECT count(*) FROM {name}").rows == [(2,)]
 
 
 @pytest.mark.parametrize("text", [",name\n0,Ada\n", ",,name\n0,1,Ada\n", "name,,\nAda,,\n"])
