@@ -208,6 +208,15 @@ These ran on the quick build, on a busy machine. The 100 tries of real processes
 
 | Check | Outcome |
 |---|---|
-| The simulation, with the narrower `may_be_a_trial`, from seed 5,000,000 | **It stops at seed 5,003,060 with an old answer**, after a lost zone and a recovery. That seed fails alike without these fixes. Its cause is not known, and the later seeds have not run. |
+| The simulation, with the narrower `may_be_a_trial`, from seed 5,000,000 | It stopped at seed 5,003,060 with an old answer, which is [ops61](bugs/ops61-a-given-up-worker-beside-emptied-ones.md). |
 | 40 random histories of renamings, copies, emptied disks and recoveries, before the last change for ops54 | None loses a row, where 9 did. In 6, `RECOVER` and the first `ACCEPT` refuse. |
-| Ten runs of the new tests | Two tests are not steady, and the causes are not known. In 2 runs, the `RECOVER` of `test_ops54_a_disk_speaks_…` waited for a former name. In 3, the scene of `test_ops57_…` waited in vain for the set to follow workers that were renamed at once. |
+| Ten runs of the new tests | Two tests were not steady. In 2 runs, the `RECOVER` of `test_ops54_a_disk_speaks_…` waited for a former name. In 3, the scene of `test_ops57_…` waited in vain for the set to follow workers that were renamed at once. |
+
+### After ops59 to ops68
+
+These ran on the quick build, on a busy machine. The 100 tries of real processes under load were not run again.
+
+| Check | Outcome |
+|---|---|
+| The simulation, 400,000 seeds from 5,000,000 | 399,999 pass, and in one of them changes are written off, as ops61 says. **Seed 5,202,448 ends `Stuck`**: `RECOVER` refuses, and loses nothing, which is the open part of [ops62](bugs/ops62-a-copied-survivor-is-refused.md). An earlier run of the first 210,000 had found [ops68](bugs/ops68-a-copied-disk-and-an-earlier-step.md). |
+| The two unsteady tests | One was [the test's own wait](bugs/ops54-a-recovery-refuses-renamed-workers.md), and the other [ops60](bugs/ops60-workers-renamed-right-after-a-recovery.md). With the other tests of those fixes, they now pass ten runs of ten. |

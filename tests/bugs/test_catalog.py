@@ -572,13 +572,14 @@ def test_sto4_a_flipped_bit_in_the_last_commit_of_one_node_stops_nothing(cluster
     assert run(cluster, "SELECT sum(n) FROM t") == [(3,)]
 
 
-@pytest.mark.parametrize("damage", ["another digit", "no text", "zeros"])
+@pytest.mark.parametrize("damage", ["another digit", "no text", "zeros", "noise"])
 def test_ops53_a_worker_whose_note_of_its_cluster_is_damaged_joins_and_mends_it(cluster, damage):
     cluster.stop()
     whole = (note := cluster.workers[0].dir / "cluster").read_bytes()
     damaged = bytearray(whole)
     damaged[14] ^= 1 if damage == "another digit" else 0x80
-    note.write_bytes(bytes(len(whole)) if damage == "zeros" else damaged)
+    overwritten = {"zeros": bytes(len(whole)), "noise": bytes(range(256)) * 16}
+    note.write_bytes(overwritten.get(damage, damaged))
     cluster.start()
     run(cluster, "INSERT INTO t VALUES (2)")
-    assert note.read_bytes() == whole
+    wait_until(lambda: note.read_bytes() == whole, "it to be mended")

@@ -732,3 +732,36 @@ def test_sto13_a_new_cluster_outlives_a_kill_before_its_first_commit_reaches_a_d
         draft.rmdir()
         start_with(cluster, [worker], empty_disk=False)
         assert run(cluster, "CREATE VIEW v AS SELECT 1") == []
+
+
+def test_sto15_a_worker_that_cannot_note_it_does_not_become_a_first_replica(tmp_path):
+    """A folder in the place of its stamp holds the mark back, as a kill at that moment would."""
+    with started(tmp_path, workers=1, catalog="sqlite") as cluster:
+        kill_all(cluster)
+        cluster.set_catalog_aside("unused")
+        shutil.rmtree((worker := cluster.workers[0]).dir)
+        cluster.restart(worker)
+        wait_until((stamp := worker.dir / "tables/stamp").exists, "its folder")
+        stamp.unlink()
+        for path in (held := [stamp, worker.dir / ".pivotwell-archive.new"]):
+            path.mkdir()
+        cluster.restart(cluster.coordinator, empty_disk=True)
+        await_state(cluster, [worker], "active")
+        assert state_of(cluster, "SET statement_timeout = '1s'; CREATE VIEW w AS SELECT 1")
+        kill_all(cluster)
+        for path in held:
+            path.rmdir()
+        start_with(cluster, [worker], empty_disk=False)
+        assert run(cluster, "CREATE VIEW v AS SELECT 1") == []
+
+
+def test_ops66_a_worker_that_has_lost_its_clusters_id_keeps_no_others(tmp_path):
+    with started(tmp_path / "own") as cluster, started(tmp_path / "other") as other:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        (worker := cluster.workers[0]).kill()
+        (worker.dir / "cluster").write_bytes(bytes(36))
+        await_state(other, [stray := add_worker(other, "stray", worker.dir)], AHEAD)
+        stray.kill()
+        assert (worker.dir / "cluster").read_bytes() == bytes(36)
+        cluster.restart(worker)
+        await_state(cluster, [worker], "active")

@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from harness.cluster import Cluster
+from tests.bugs import known_issue
 from tests.bugs.test_catalog import kill_all, snapshot, state_of
 from tests.bugs.test_histories import AHEAD, add_worker, await_state, start_with
 from tests.bugs.test_recovery import (
@@ -167,3 +168,17 @@ def test_ops60_new_disks_may_be_renamed_as_soon_as_they_have_recovered_a_backup(
     run(cluster, "INSERT INTO t VALUES (3)")
     await_replicas(cluster, cluster.workers)
     assert run(cluster, NUMBERS) == [(1,), (2,), (3,)]
+
+
+@known_issue("no disk stands in for the name that is left over", fails_with="57014")
+def test_ops67_workers_that_are_renumbered_keep_their_places(tmp_path):
+    with started(tmp_path, workers=2) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        await_replicas(cluster, cluster.workers)
+        await_one_commit(cluster)
+        kill_all(cluster)
+        for number, worker in enumerate(cluster.workers, 1):
+            rename(worker, f"worker-{number}")
+        start_with(cluster, cluster.workers, empty_disk=False)
+        run(cluster, SOON + "INSERT INTO t VALUES (2)")
+        assert run(cluster, NUMBERS) == [(1,), (2,)]

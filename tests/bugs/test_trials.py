@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -30,6 +31,13 @@ from tests.bugs.test_recovery import (
 )
 from tests.bugs.test_storage import error_of, run
 from tests.test_catalog_quorum import SOON, await_replicas, in_catalog, rename
+
+
+def copy_folder(folder: Path, to: Path) -> Path:
+    """A copy that is made within 20 ms of a disk's last commit looks like the original."""
+    written = (folder / "tables/stamp").stat().st_ctime
+    time.sleep(max(0, written + 0.1 - time.time()))
+    return shutil.copytree(folder, to)
 
 
 @pytest.mark.parametrize("case", ["a failover", "a restore"])
@@ -80,7 +88,7 @@ def replace_by_tried_copies(cluster: Cluster, workers: list[Node], folder: Path)
     kill_all(cluster)
     trial = copy_of(backup, folder, workers=len(workers))
     for worker in workers:
-        with_flags(worker, dir=shutil.copytree(worker.dir, trial.folder / worker.name))
+        with_flags(worker, dir=copy_folder(worker.dir, trial.folder / worker.name))
     with trial:
         run(trial, ACCEPT)
         run(trial, "DROP TABLE t")
@@ -137,7 +145,7 @@ def test_ops40_nor_do_copies_of_most_replicas_under_other_names(tmp_path, third)
         kill_all(cluster)
         trial = copy_of(backup, tmp_path / "trial", workers=2)
         for worker in away:
-            shutil.copytree(worker.dir, trial.folder / worker.name)
+            copy_folder(worker.dir, trial.folder / worker.name)
         with trial:
             run(trial, ACCEPT)
             for worker in trial.workers:
@@ -185,7 +193,7 @@ def test_ops41_nor_does_one_from_a_recovery_that_was_rehearsed_on_copies(tmp_pat
         kill_all(cluster)
         trial = copy_of(backup, tmp_path / "trial", workers=3)
         for worker in cluster.workers:
-            shutil.copytree(worker.dir, trial.folder / worker.name)
+            copy_folder(worker.dir, trial.folder / worker.name)
         with trial:
             run(trial, RECOVER)
             trial.workers[1].kill()
@@ -211,7 +219,7 @@ def test_ops46_replicas_that_have_moved_recover_a_backup_from_before_an_acceptan
         replace_catalog(cluster, backup)
         for worker in cluster.workers:
             if how == "copied":
-                shutil.copytree(worker.dir.rename(tmp_path / worker.name), worker.dir)
+                copy_folder(worker.dir.rename(tmp_path / worker.name), worker.dir)
             else:
                 with_flags(worker, name=f"{worker.name}.new")
         start_with(cluster, cluster.workers)
@@ -228,14 +236,14 @@ def test_ops52_a_rehearsal_does_not_replace_a_cluster_that_has_moved(tmp_path, h
         kill_all(cluster)
         trial = copy_of(backup, tmp_path / "trial", workers=3)
         for worker in cluster.workers:
-            shutil.copytree(worker.dir, trial.folder / worker.name)
+            copy_folder(worker.dir, trial.folder / worker.name)
             (trial.folder / worker.name / "tables/disk").unlink()
         with trial:
             run(trial, RECOVER)
             run(trial, "DROP TABLE t")
         for worker in cluster.workers:
             if how == "copied":
-                shutil.copytree(worker.dir.rename(tmp_path / worker.name), worker.dir)
+                copy_folder(worker.dir.rename(tmp_path / worker.name), worker.dir)
             else:
                 with_flags(worker, name=f"{worker.name}.new")
         spare = add_worker(cluster, "spare", trial.workers[0].dir)
@@ -259,7 +267,7 @@ def test_ops57_a_rehearsal_under_other_names_replaces_no_cluster_that_is_late(tm
         kill_all(cluster)
         trial = copy_of(backup, tmp_path / "trial", workers=3)
         for worker in cluster.workers:
-            shutil.copytree(worker.dir, trial.folder / worker.name)
+            copy_folder(worker.dir, trial.folder / worker.name)
             (trial.folder / worker.name / "tables/disk").unlink()
         with trial:
             run(trial, RECOVER)

@@ -15,8 +15,20 @@ pub(crate) const COPY: &str = "copy";
 const FOUND_STALE: &str = "found stale";
 /// It is 1 from a recovery that the replicas may yet disown until the next proof.
 pub(crate) const TENTATIVE: &str = "tentative";
+/// A [`Doubt`], or 0.
+const DOUBT: &str = "recovery in doubt";
 /// No database has it.
 const NOWHERE: u64 = i64::MAX as u64;
+
+/// Who has a later history that the last recovery has left, or has taken tentatively. It lasts until an
+/// acceptance has weighed it at any coordinator, or until the next proof.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Doubt {
+    /// It is a trial's if the catalog's own replicas prove the catalog.
+    OfStrangers = 1,
+    /// A copied or renamed disk of a replica, which may have gone on alone. The others cannot know.
+    OfAReplica = 2,
+}
 
 impl Catalog {
     /// Whether it has been copied, restored or failed over since it last [settled](Self::settle).
@@ -45,6 +57,7 @@ impl Catalog {
     /// Notes that it is the cluster's catalog where it is, if that is still where it was in `period`.
     pub fn settle(&self, period: Period) -> Result<()> {
         self.note_staleness(false)?;
+        self.note_doubt(None)?;
         if self.is_tentative()? {
             self.database().write_rows(Durability::Now, |db| set_counter(db, TENTATIVE, 0))?;
         }
@@ -57,6 +70,19 @@ impl Catalog {
     /// See [`pivotwell_replication::Standing::is_tentative`].
     pub fn is_tentative(&self) -> Result<bool> {
         self.database().read(|db| Ok(db.counter(TENTATIVE)? > 0))
+    }
+
+    pub fn doubt(&self) -> Result<Option<Doubt>> {
+        let noted = self.database().read(|db| db.counter(DOUBT))?;
+        Ok([Doubt::OfStrangers, Doubt::OfAReplica].into_iter().find(|it| *it as u64 == noted))
+    }
+
+    pub fn note_doubt(&self, doubt: Option<Doubt>) -> Result<()> {
+        if self.doubt()? == doubt {
+            return Ok(());
+        }
+        let value = doubt.map_or(0, |it| it as u64);
+        self.database().write_rows(Durability::Now, |db| set_counter(db, DOUBT, value))
     }
 
     /// For `backup`, which asks no replica.

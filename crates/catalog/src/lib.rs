@@ -56,6 +56,7 @@ pub use database::{SQLITE_WRITER_COMMAND, patiently, serve_as_sqlite_writer};
 pub use history::{
     AdaptationRecord, QueryFilter, QueryRecord, QueryState, Retention, SavedProfile, Shown,
 };
+pub use home::Doubt;
 pub use manifests::{
     AsOf, Change, Checked, ColumnRule, Constraints, Entry, Layout, Manifest, Manifests, Relisting,
     Rounding, SignOfLife, disks_changed, is_uncommitted,

@@ -145,7 +145,10 @@ impl Catalog {
             if set != history.set && !set.members.is_empty() {
                 replica_set::save(db, &set, &[])?;
             }
-            set_counter(db, TENTATIVE, standing.is_tentative.into())?;
+            // A later step is judged by the set that this one brings, so only a proof clears the mark.
+            if standing.is_tentative {
+                set_counter(db, TENTATIVE, 1)?;
+            }
             crate::manifests::close_open_backups(db)?;
             self.repeat_reset(db)?;
             Ok(true)
@@ -375,8 +378,8 @@ fn of_strangers(own: &History) -> Error {
     parted().with_hint(format!(
         "Too few of the catalog's own replicas ({replicas}) are known to have followed the other history, \
          which may be a backup's trial. If it is, stop its workers and restart the coordinators. If \
-         not, start the catalog's replicas, or empty workers under their names, and try again \
-         with a restored backup."
+         not, start the catalog's replicas, or empty workers under their names, but none that an \
+         acceptance has given up. Then try again with a restored backup."
     ))
 }
 

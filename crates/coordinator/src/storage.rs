@@ -84,8 +84,6 @@ struct Shared {
     proof_wanted: Notify,
     /// Too few replicas answered the last renewal.
     has_lapsed: AtomicBool,
-    /// The last recovery was tentative or left a later history, and no acceptance has weighed that yet.
-    is_recovery_in_doubt: AtomicBool,
     /// The last period that was proven, and the queries that were running by then.
     earlier_queries: Mutex<Option<(Period, BTreeSet<QueryId>)>>,
     /// The last that was made for a commit. Held while another is.
@@ -136,7 +134,6 @@ impl Storage {
             findings: watch::Sender::new((0, Err(unproven()))),
             proof_wanted: Notify::new(),
             has_lapsed: AtomicBool::default(),
-            is_recovery_in_doubt: AtomicBool::default(),
             earlier_queries: Mutex::default(),
             last_record: Mutex::default(),
             snapshots: SharedMaking::new(),

@@ -102,6 +102,12 @@ impl FileStore {
         self.0.folder.absence.lock().note_lost_coordinator();
     }
 
+    /// Whether it remembers a commit, and has been away since a catalog last accounted for that.
+    pub fn awaits_its_catalog(&self) -> bool {
+        let status = self.0.folder.recall_replica();
+        status.last_commit.is_some() && status.was_away
+    }
+
     fn disk(&self) -> DiskId {
         self.0.folder.disk
     }

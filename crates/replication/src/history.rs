@@ -63,11 +63,17 @@ impl Witness {
         }
     }
 
-    /// If its worker now has another name. The replica itself may have gone on under the old one.
-    pub fn under_another_name(self) -> Self {
-        match self {
-            Self::Moved { last, .. } => Self::Moved { last, can_vouch: false },
-            other => other,
+    /// If its worker now has another name. The replica itself may have gone on under the old one, and
+    /// be the `namesake`: a disk gets a new id when it joins after its copy.
+    pub fn under_another_name(
+        self,
+        namesake: Self,
+        is_of_the_history: impl Fn(CommitId) -> bool,
+    ) -> Self {
+        match (self, namesake) {
+            (Self::Moved { .. }, Self::Stranger(last)) if !is_of_the_history(last) => namesake,
+            (Self::Moved { last, .. }, _) => Self::Moved { last, can_vouch: false },
+            _ => self,
         }
     }
 
@@ -143,6 +149,9 @@ impl History {
         let standing = step.standing_of(catalog, origin, |worker| match witness(worker) {
             Witness::Listed(last) => Witness::Listed(so_far(last)),
             Witness::Stranger(last) => Witness::Stranger(so_far(last)),
+            Witness::Moved { last, can_vouch: true } => {
+                Witness::Moved { last: so_far(last), can_vouch: true }
+            }
             other => other,
         });
         let takes_nothing = catalog.epochs.last_commit().is_none_or(|last| step.epochs.have(last));

@@ -86,8 +86,9 @@ impl Allegiance {
     }
 }
 
-/// So many characters of a cluster's random id tell it from any other. A worker's disk may have
-/// damaged the rest of its 36.
+/// The length of a cluster's random id.
+pub const ID_CHARACTERS: usize = 36;
+/// So many of them tell it from any other. A worker's disk may have damaged the rest.
 pub const TELLING_CHARACTERS: usize = 28;
 
 fn is_same_cluster(noted: &str, id: &str) -> bool {

@@ -37,6 +37,8 @@ pub struct Coordinators {
 #[derive(Default)]
 struct State {
     cluster: Option<String>,
+    /// The folder does not have that id yet.
+    is_unrecorded: bool,
     ever_joined: bool,
     joined: BTreeSet<String>,
     /// The address of each by its name, as one of them last listed them.
@@ -61,21 +63,38 @@ impl Coordinators {
     }
 
     /// Two calls may be under way at once, so this checks again what the coordinator has checked.
-    fn admit(&self, host: &Host) -> Result<()> {
+    ///
+    /// A used disk that has lost its cluster's id may have met another cluster. It records that one's id
+    /// only once it no longer `awaits_its_catalog`.
+    fn admit(&self, host: &Host, awaits_its_catalog: bool) -> Result<()> {
         let mut state = self.state.lock();
         state.allegiance().check(host)?;
-        if state.cluster.as_ref() != Some(&host.cluster) {
-            let draft = self.cluster_file.with_extension("new");
-            std::fs::write(&draft, &host.cluster)
-                .and_then(|()| std::fs::rename(&draft, &self.cluster_file))
-                .map_err(|cause| {
-                    let message = format!("cannot write {}: {cause}", self.cluster_file.display());
-                    Error::new(SqlState::IO_ERROR, message)
-                })?;
+        if state.cluster.is_none() && awaits_its_catalog {
+            state.is_unrecorded = true;
+        } else if state.cluster.as_ref() != Some(&host.cluster) {
+            self.record(&host.cluster)?;
         }
         state.joined.insert(host.name.clone());
         (state.cluster, state.ever_joined) = (Some(host.cluster.clone()), true);
         Ok(())
+    }
+
+    fn record(&self, cluster: &str) -> Result<()> {
+        let draft = self.cluster_file.with_extension("new");
+        std::fs::write(&draft, cluster)
+            .and_then(|()| std::fs::rename(&draft, &self.cluster_file))
+            .map_err(|cause| {
+                let message = format!("cannot write {}: {cause}", self.cluster_file.display());
+                Error::new(SqlState::IO_ERROR, message)
+            })
+    }
+
+    /// Makes up for what [`Self::admit`] has put off. After a failure, the next call tries again.
+    fn record_late(&self, awaits_its_catalog: impl Fn() -> bool) {
+        let mut state = self.state.lock();
+        if state.is_unrecorded && !awaits_its_catalog() {
+            state.is_unrecorded = state.cluster.as_ref().is_some_and(|it| self.record(it).is_err());
+        }
     }
 
     fn not_joined(&self) -> Vec<String> {
@@ -89,7 +108,10 @@ impl Coordinators {
 fn read_cluster_id(file: &Path) -> Option<String> {
     let is_of_an_id = |byte: &u8| byte.is_ascii_hexdigit() || *byte == b'-';
     let bytes = std::fs::read(file).ok()?;
-    let id = bytes.iter().map(|byte| if is_of_an_id(byte) { char::from(*byte) } else { '?' });
+    let id = bytes
+        .iter()
+        .take(control::ID_CHARACTERS)
+        .map(|byte| if is_of_an_id(byte) { char::from(*byte) } else { '?' });
     (id.clone().filter(|it| *it != '?').count() >= control::TELLING_CHARACTERS)
         .then(|| id.collect())
 }
@@ -107,6 +129,7 @@ pub async fn serve(node: Arc<Node>, given: &[String], draining: CancellationToke
         }
         tokio::select! {
             _ = looks.tick(), if !draining.is_cancelled() => {
+                node.coordinators.record_late(|| node.stored.awaits_its_catalog());
                 wanted.extend(node.coordinators.not_joined().into_iter().map(|it| (it, false)));
             }
             ended = calls.join_next() => {
@@ -200,5 +223,5 @@ async fn join(
     let silent = |_| Err(Error::new(SqlState::CONNECTION_FAILURE, "it does not answer"));
     let (host, orders) =
         tokio::time::timeout(JOIN_TIMEOUT, joining).await.unwrap_or_else(silent)?;
-    node.coordinators.admit(&host).map(|()| (host, orders))
+    node.coordinators.admit(&host, node.stored.awaits_its_catalog()).map(|()| (host, orders))
 }

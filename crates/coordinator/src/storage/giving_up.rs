@@ -3,12 +3,11 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use futures::TryFutureExt;
 use futures::future::join_all;
 use itertools::Itertools;
-use pivotwell_catalog::{Period, RecordedSet, unproven};
+use pivotwell_catalog::{Doubt, Period, RecordedSet, unproven};
 use pivotwell_protocol::{CommitId, DiskId, Error, FileRequest, Result, SqlState};
 use pivotwell_replication::{History, Replica, ReplicaSet, Verdict};
 
@@ -76,15 +75,14 @@ impl Storage {
     /// Whoever accepts the catalog after a recovery expects to keep what the live workers have. So this
     /// fails once if the recovery may have taken a trial's history, or left commits that were confirmed.
     async fn check_refused_recovery(&self) -> Result<()> {
-        if !self.0.is_recovery_in_doubt.load(Relaxed) {
-            return Ok(());
-        }
+        let Some(doubt) = self.blocking(|it| it.0.catalog.doubt()).await? else { return Ok(()) };
         let finding = self.next_finding().await?;
-        self.0.is_recovery_in_doubt.store(false, Relaxed);
+        self.blocking(|it| it.0.catalog.note_doubt(None)).await?;
         if finding.verdict == Verdict::Disowned {
             return finding.into_result(None);
         }
-        let may_be_confirmed = finding.verdict == Verdict::Stale && !finding.may_outvote;
+        let may_be_confirmed = finding.verdict == Verdict::Stale
+            && (!finding.may_outvote || doubt == Doubt::OfAReplica);
         let Some(worker) = self.worker_ahead().filter(|_| may_be_confirmed) else { return Ok(()) };
         Err(Error::new(
             SqlState::NOT_IN_PREREQUISITE_STATE,

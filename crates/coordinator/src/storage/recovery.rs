@@ -2,14 +2,13 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use itertools::Itertools;
-use pivotwell_catalog::{Manifests, ReplicaContents};
+use pivotwell_catalog::{Doubt, Manifests, ReplicaContents};
 use pivotwell_protocol::{CommitId, Error, FileRequest, Holder, Result, SqlState};
-use pivotwell_replication::{History, Verdict, Witness};
+use pivotwell_replication::{History, Origin, Verdict, Witness};
 
 use super::disk_registry::{DiskRegistry, Member};
 use super::{FOR_A_QUORUM, Storage};
@@ -26,25 +25,31 @@ impl DiskRegistry {
     }
 
     /// The disk that the catalog lists for the worker, under whatever name, or else the one with its name.
-    fn witness(&self, worker: &str, known: &Manifests, catalog: &History) -> Witness {
+    fn witness(
+        &self,
+        worker: &str,
+        known: &Manifests,
+        catalog: &History,
+        other: &History,
+    ) -> Witness {
         // After a step, a disk is no longer ahead, and has yet to be reconciled.
         let has_spoken = |it: &&Member| it.is_heard() || it.replica.last_commit.is_some();
         let listed_as = |it: &Member| known.disks.get(&it.holder.disk).map(|it| &*it.holder.name);
-        let live = self.members.values().filter(|it| it.live).filter(has_spoken);
-        let listed = live.filter(|it| listed_as(it) == Some(worker));
-        let listed = listed.max_by_key(|it| it.holder.name == worker);
-        let Some(member) = listed.or(self.disk_of(worker).filter(has_spoken)) else {
-            return Witness::Unheard;
-        };
-        match listed_as(member) {
+        let witness_of = |member: &Member| match listed_as(member) {
             // It speaks for that other replica, and must not count twice.
-            Some(other) if other != worker && member.live && catalog.set.contains(other) => {
+            Some(name) if name != worker && member.live && catalog.set.contains(name) => {
                 Witness::Empty
             }
-            Some(name) if name == worker && member.holder.name != worker => {
-                Witness::of(&member.replica, true, catalog).under_another_name()
-            }
             name => Witness::of(&member.replica, name == Some(worker), catalog),
+        };
+        let named = self.disk_of(worker).filter(has_spoken).map_or(Witness::Unheard, witness_of);
+        let live = self.members.values().filter(|it| it.live).filter(has_spoken);
+        let listed = live.filter(|it| listed_as(it) == Some(worker));
+        match listed.max_by_key(|it| it.holder.name == worker) {
+            None => named,
+            Some(it) if it.holder.name == worker => witness_of(it),
+            Some(it) => witness_of(it)
+                .under_another_name(named, |last| other.is_followed(catalog, Some(last))),
         }
     }
 }
@@ -117,9 +122,27 @@ impl Storage {
         }
         let all = found.iter().map(|it| &it.history).collect_vec();
         // A recovery that succeeds comes here once more, and finds none.
-        let is_tentative = self.blocking(|it| it.0.catalog.is_tentative()).await?;
-        let is_in_doubt = is_tentative || all.iter().any(|it| it.covers(&own));
-        self.0.is_recovery_in_doubt.store(is_in_doubt, Relaxed);
+        let reading = self.blocking(|it| {
+            let catalog = &it.0.catalog;
+            Ok((catalog.origin()?, catalog.manifests()?, catalog.is_tentative()?))
+        });
+        let (origin, known, is_tentative) = reading.await?;
+        let witness_for = |other: &History, worker: &str| {
+            self.0.disk_registry.borrow().witness(worker, &known, &own, other)
+        };
+        let doubt_of = |other: &&History| {
+            let has_moved_on = |worker| match witness_for(other, worker) {
+                Witness::Moved { last, .. } => other.is_followed(&own, Some(last)),
+                _ => false,
+            };
+            match origin != Origin::Same && own.set.workers().any(has_moved_on) {
+                true => Doubt::OfAReplica,
+                false => Doubt::OfStrangers,
+            }
+        };
+        let doubt = all.iter().filter(|it| it.covers(&own)).map(doubt_of).max();
+        let doubt = doubt.or(is_tentative.then_some(Doubt::OfStrangers));
+        self.blocking(move |it| it.0.catalog.note_doubt(doubt)).await?;
         let held = |worker: &str| self.0.disk_registry.borrow().last_commit_of(worker);
         let holders = |at: usize| {
             let is_its = |head| all[at].is_followed(&own, Some(head));
@@ -136,9 +159,7 @@ impl Storage {
             Some((_, holder)) => self.read_replica(holder).await.ok(),
             None => None,
         };
-        let reading = self.blocking(|it| Ok((it.0.catalog.origin()?, it.0.catalog.manifests()?)));
-        let (origin, known) = reading.await?;
-        let witness = |worker: &str| self.0.disk_registry.borrow().witness(worker, &known, &own);
+        let witness = |worker: &str| witness_for(&replica.history, worker);
         let mut standing = replica.history.standing_of(&own, origin, witness);
         if let Some(step) = step
             && let Some(there) = replica.history.standing_at(&step.history, &own, origin, witness)

@@ -3,7 +3,7 @@
 //! Any coordinator reviews the set when a worker joins it or drains. Otherwise only the one that has the lease
 //! does, so that two which reach different workers do not undo each other's changes.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::future::join_all;
@@ -115,8 +115,8 @@ impl Storage {
             if !self.rules_out_a_second_primary().await {
                 return Ok(());
             }
-            if last.is_none() {
-                self.mark_first_replicas(&next).await;
+            if last.is_none() && !self.mark_first_replicas(&set, &next).await {
+                continue;
             }
             let workers = next.members.iter().map(|it| &it.worker).join(", ");
             let is_final = next.previous.is_empty();
@@ -133,13 +133,21 @@ impl Storage {
     }
 
     /// Before the first commit there is no record to fill them with. Unless they note that, they would
-    /// look emptied after a restart, and could not prove the catalog.
-    async fn mark_first_replicas(&self, set: &ReplicaSet) {
+    /// look emptied after a restart, and could not prove the catalog. Says whether all new members have.
+    async fn mark_first_replicas(&self, set: &ReplicaSet, next: &ReplicaSet) -> bool {
         let commit = CommitId { revision: 0, epoch: self.epoch() };
         let request = FileRequest::Remember { commit, replica_set: Vec::new() };
-        let replicas = self.heard_disks().into_iter().filter(|it| set.contains(&it.name));
-        let telling = replicas.map(async |it| self.0.workers.ask(&it, request.clone()).await);
-        clock::timeout(FOR_A_SLOW_REPLICA, join_all(telling)).await;
+        let heard = self.heard_disks();
+        let marking = next.workers().unique().map(async |worker| {
+            let Some(holder) = heard.iter().find(|it| it.name == worker) else {
+                return set.contains(worker);
+            };
+            let asking = self.0.workers.ask(holder, request.clone());
+            let is_marked = matches!(clock::timeout(FOR_A_SLOW_REPLICA, asking).await, Some(Ok(_)));
+            self.update_member(holder, |it| it.replica_failed_at = (!is_marked).then(Instant::now));
+            is_marked || set.contains(worker)
+        });
+        join_all(marking).await.into_iter().all(|it| it)
     }
 
     /// `pivotwell cluster` may be started with fewer workers than before. That is the administrator's

@@ -50,7 +50,7 @@ impl World {
                 (catalog.set, catalog.forced_at) = (set, replica.forced_at);
                 catalog.doubtfully_proven_at = replica.doubtfully_proven_at;
                 catalog.owes_two_replicas = replica.owes_two_replicas;
-                catalog.is_tentative = is_tentative;
+                catalog.is_tentative |= is_tentative;
                 catalog.recoveries += 1;
             });
             self.coordinators[at].end_period();

@@ -127,3 +127,8 @@ fn ops61_only_changes_without_a_copy_are_written_off_beside_a_disk_that_was_left
     assert_eq!(world.run(), Ok(()));
     assert_eq!(world.counts[world::WRITTEN_OFF], 1);
 }
+
+#[test]
+fn ops68_a_copied_disk_that_has_gone_further_speaks_for_an_earlier_step() {
+    assert_eq!(World::new(5_070_091, ALL_RULES).run(), Ok(()));
+}

@@ -1,0 +1,15 @@
+# ops66: a worker that had lost its cluster's id took another's
+
+**Found by** an independent test of the fixes to recovery.
+
+**How it showed.** With zeros in its `cluster` file it met another catalog, and its own cluster refused it from then on. With 4 KiB of noise there, it still exited.
+
+**Cause.** Since [ops53](ops53-a-damaged-cluster-file.md) a damaged file counts as missing, and the first coordinator's id was written at once. And an id's characters were counted over the whole file.
+
+**Fix.** A disk that remembers a commit records the id only once a catalog has accounted for that. Only the first 36 bytes count.
+
+**What is left.** It cannot know the other cluster for a stranger, so it joins as `ahead of the catalog`, and stops that cluster's answers. Nothing is deleted.
+
+**Cost.** The file is mended up to a round later, so ops53's test now waits for it.
+
+**Tests.** `test_ops66_…` in `tests/bugs/test_histories.py`, and the noise of `test_ops53_…`.
