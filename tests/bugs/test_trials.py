@@ -203,6 +203,8 @@ def test_ops41_nor_does_one_from_a_recovery_that_was_rehearsed_on_copies(tmp_pat
         start_with(cluster, [it for it in cluster.workers if it.name != name], empty_disk=False)
         await_state(cluster, [add_worker(cluster, name, trial.workers[0].dir)], AHEAD)
         assert "have parted" in str(error_of(cluster, RECOVER))
+        if (catalog, name) == ("restored", "worker-0"):
+            assert "Nothing has been given up" in str(error_of(cluster, ACCEPT))
         assert run(cluster, ACCEPT) == []
         assert run(cluster, NUMBERS) == [(1,), (2,)]
 
