@@ -702,8 +702,15 @@ def test_lak23_a_mark_with_bytes_does_not_stand_in_for_the_partitions(client, na
     folder("_day=2/a.csv", b"id\n1\n")
     folder("DONE", text)
     client.execute(f"CREATE TABLE {name}_s (id INT)")
-    assert_fails(client, create(name, folder.location, "CSV"), "22P04")
-    assert_fails(client, f"COPY {name}_s FROM '{folder.location}/' (FORMAT csv, HEADER)", "42809")
+    load = f"COPY {name}_s FROM '{folder.location}/' (FORMAT csv, HEADER)"
+    for sql in (create(name, folder.location, "CSV"), load):
+        assert_fails(client, sql, "22P04", "DONE")
+
+
+def test_lak29_data_that_is_named_as_a_mark_reveals_no_hidden_folder(client, name, folder):
+    folder("month_end", b"id\n1\n")
+    folder("_tmp=1/month_end", b"id\n9\n")
+    assert_fails(client, create(name, folder.location, "CSV"), "22P04", "month_end", "_tmp=1")
 
 
 def test_lak23_a_load_of_parquet_enters_its_columns_folders(client, name, folder):

@@ -158,7 +158,7 @@ async fn define_parquet(
         lister.find(&table.location, &search).await?,
         &table.schema,
         partitioned_by,
-    );
+    )?;
     if files.is_empty() {
         return Err(search.found_nothing(&table.location));
     }
@@ -217,21 +217,33 @@ fn is_coarser(in_folders: &Field, footers: &[Arc<Footer>]) -> bool {
 /// A folder such as `_day=1` is a partition if the statement names that column, or if every file with
 /// bytes is in one of it. Otherwise it is hidden, as any other name that starts with `_`.
 pub(super) fn without_hidden_folders(
-    mut files: Vec<File>,
+    files: Vec<File>,
     given: &Schema,
     partitioned_by: &[String],
-) -> Vec<File> {
+) -> Result<Vec<File>> {
     let named = given.fields().iter().map(|it| it.name()).chain(partitioned_by);
-    let data =
-        || files.iter().filter(|file| file.size.0 > 0 && !is_named_as_a_mark(&file.location));
-    let (counts, all) = (data().flat_map(folder_columns).counts(), data().count());
+    let has_bytes = |file: &&File| file.size.0 > 0;
+    let with_bytes = || files.iter().filter(has_bytes);
+    let (counts, all) = (with_bytes().flat_map(folder_columns).counts(), with_bytes().count());
     let is_hidden = |name: &String| {
         name.starts_with('_')
             && counts.get(name).copied().unwrap_or(0) < all
             && hive::named_by(name, named.clone()).is_none()
     };
-    files.retain(|file| !file.constants.iter().any(|it| is_hidden(&it.0)));
-    files
+    let (hidden, shown): (Vec<_>, Vec<_>) =
+        files.into_iter().partition(|file| file.constants.iter().any(|it| is_hidden(&it.0)));
+    if let (Some(inside), Some(mark)) =
+        (hidden.iter().find(has_bytes), shown.iter().find(has_bytes))
+        && shown.iter().filter(has_bytes).all(|it| is_named_as_a_mark(&it.location))
+    {
+        let message = format!(
+            "{} may be a job's mark, or the data beside which {} is hidden",
+            mark.location, inside.location
+        );
+        let hint = "Empty the mark, or give the data an extension.";
+        return Err(Error::new(SqlState::BAD_COPY_FILE_FORMAT, message).with_hint(hint));
+    }
+    Ok(shown)
 }
 
 fn folder_columns(file: &File) -> Vec<String> {

@@ -128,7 +128,7 @@ async fn find(
     let search = Arc::new(search);
     let mut files = lister.find(&table.location, &search).await?;
     if search.is_first {
-        files = without_hidden_folders(files, &table.schema, &[]);
+        files = without_hidden_folders(files, &table.schema, &[])?;
     }
     if files.is_empty() {
         return Err(search.found_nothing(&table.location));
