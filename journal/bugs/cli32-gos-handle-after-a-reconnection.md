@@ -33,4 +33,6 @@ A working program does not meet the rest, since a write by `tx.Stmt` gets 25001 
 **Cost.** After a reconnection, old handles get needless 25P02s for 10 s if a younger connection of the user has a block open, or if the catalog may have lost a record.
 After a failed `Rollback` the driver itself goes on naming the lost transaction in new statements, which get 25P02 until that connection's next `Begin`, as they always did.
 
+The independent test's random runs of the real driver, with cuts, lost replies and changes of coordinator, then kept no rolled-back row in 294. Before, 26 of 724 had, some of them under kills too.
+
 **Tests.** Also `test_cli32_…` in `tests/bugs/test_flight_transactions.py`. The one that tries for over 10 s is expected to fail.

@@ -20,3 +20,8 @@
 The driver itself has no transaction in either. So one of the two programs must lose. An old handle is refused, since that is what a loop which tries again uses.
 A newly prepared write commits, since otherwise the first program could never write again. The second has had an error from `commit()`, after which it must connect again.
 `test_cli34_…` in `tests/bugs/test_flight_transactions.py` plays the second with the real driver. Its case of a new statement is expected to fail.
+
+**How often.** Of short connections that change their mode, reconnect and then write with autocommit, 167 of 201 were refused. With `1de9561b` it was 144 of 176, and it also lost three writes.
+
+**An end that never arrives.** If the `EndTransaction` of an empty block is lost, the server sees only an idle reconnection, and old handles go on in that block. Their rows never commit.
+The program is not told otherwise: that call has failed, and so does every later `commit()` and change of mode. `1de9561b` does the same.
