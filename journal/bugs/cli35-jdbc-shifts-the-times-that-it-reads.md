@@ -21,11 +21,11 @@ Without one, a query that returns a time gets 0A000. With one, each page is conv
 | `timestamp` | The instant at which that zone's clocks show it |
 | `time` | The same for 1970-01-01: to version 19 as an Arrow time, and to 18 as a timestamp, since another Java client can look like that one |
 
-The `FlightInfo` keeps the query's types, so the driver still reports `TIMESTAMP` and `TIME`. Arrays are left alone, since the driver hands out their elements unconverted.
+The `FlightInfo` keeps the query's types, so the driver still reports `TIMESTAMP` and `TIME`. Arrays are left alone, since `getArray()` hands out their elements unconverted. An array's `getResultSet()` still shifts them.
 
 **What failed.** With two coordinators, version 18 read every row unconverted: it fetches from a location on a new connection, without the cookie that tells it from other clients. It is now given no locations for such an answer.
 
 **Cost.** A program on a UTC JVM, which was right, must add `timezone=UTC`. Outside UTC, pages with times are decoded and encoded once more, and a `LocalDateTime` in a skipped hour moves as a `Timestamp` does.
 A URL that names another zone than the JVM's still shifts values, as the driver then does to dates too.
 
-**Tests.** `test_cli35_…` in `tests/bugs/test_arrow_java.py`, with both versions in three zones. **Second try.** None yet.
+**Tests.** `test_cli35_…` in `tests/bugs/test_arrow_java.py`, with both versions in three zones. **Second try.** It found [cli43](cli43-java-clients-with-cookies-and-times.md) and [cli44](cli44-an-instant-in-a-repeated-hour.md).

@@ -12,4 +12,4 @@
 
 **Left.** ADBC's `set_autocommit(False)` inside a lost block of SQL begins a new one without an error. With no fault that call gets 25001, and its pass looks like that of a driver whose `commit()` must not fail.
 
-**Test.** `test_cli40_…` in `tests/bugs/test_flight_transactions.py`. **Second try.** None yet.
+**Test.** `test_cli40_…` in `tests/bugs/test_flight_transactions.py`. **Second try.** It found [cli45](cli45-a-query-after-an-unanswered-commit.md).

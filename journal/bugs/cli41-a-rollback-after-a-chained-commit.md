@@ -10,4 +10,4 @@
 
 **Cost.** One more synced write for a text with both `BEGIN` and `COMMIT`, from a client with a pass.
 
-**Test.** `test_cli41_…` in `tests/bugs/test_flight_transactions.py`. **Second try.** None yet.
+**Test.** `test_cli41_…` in `tests/bugs/test_flight_transactions.py`. **Second try.** It found [cli45](cli45-a-query-after-an-unanswered-commit.md).

@@ -356,6 +356,61 @@ def test_cli35_times_are_also_right_beside_another_coordinator(tmp_path, java, v
         assert java(driver, body, zone="Asia/Tokyo") == ["2024-07-01 12:20:00.0"]
 
 
+READS_TIMES = "SELECT timestamp '2024-07-01 12:20', time '00:20'"
+PRINTS_TIMES = """
+    System.out.println(root.getVector(0).getObject(0) + " " + root.getVector(1).getObject(0));"""
+TIMES = ["2024-07-01T12:20 1200000000000"]
+
+
+def test_cli43_a_client_with_cookies_gets_the_types_of_an_unprepared_query(java):
+    body = f"""var at = Location.forGrpcInsecure(host, port);
+        var builder = FlightClient.builder(new RootAllocator(), at);
+        builder.intercept(new org.apache.arrow.flight.client.ClientCookieMiddleware.Factory());
+        var c = new FlightSqlClient(builder.build());
+        var headers = new FlightCallHeaders();
+        headers.insert("timezone", "Europe/Berlin");
+        var o = new HeaderCallOption(headers);
+        var ticket = c.execute("{READS_TIMES}", o).getEndpoints().get(0).getTicket();
+        var stream = c.getStream(ticket, o);
+        stream.next();
+        var root = stream.getRoot();{PRINTS_TIMES}"""
+    assert java(maven.class_path(ADBC), body, ARROW_IMPORTS) == TIMES
+
+
+@known_issue("a client with cookies is taken for the JDBC driver", fails_with="0A000")
+def test_cli43_a_client_with_cookies_reads_times_by_a_prepared_query(java):
+    body = f"""var options = new HashMap<String, Object>();
+        AdbcDriver.PARAM_URI.set(options, "grpc+tcp://" + arguments[0]);
+        options.put("adbc.flight.sql.rpc.with_cookie_middleware", true);
+        var it = new FlightSqlDriver(new RootAllocator()).open(options).connect().createStatement();
+        it.setSqlQuery("{READS_TIMES}");
+        it.prepare();
+        attempt(() -> it.executeQuery().getReader().loadNextBatch());"""
+    (line,) = java(maven.class_path(ADBC), body, ARROW_IMPORTS)
+    assert line == "ok", line
+
+
+@pytest.mark.parametrize("version", ["19.0.0"])
+@pytest.mark.parametrize(
+    "zone",
+    [
+        "UTC",
+        pytest.param(
+            "Europe/Berlin",
+            marks=known_issue("the driver confuses a repeated hour", fails_with="00:30:00Z.*=="),
+        ),
+    ],
+)
+def test_cli44_instants_of_a_repeated_hour_stay_apart(jdbc, zone):
+    body = """var rows = c.createStatement().executeQuery(
+            "SELECT timestamptz '2024-10-27 00:30Z', timestamptz '2024-10-27 01:30Z'");
+        rows.next();
+        for (int i = 1; i < 3; i++)
+            System.out.println(rows.getObject(i, java.time.Instant.class));"""
+    got = jdbc(body, f"&timezone={zone}", "Europe/Berlin")
+    assert got == ["2024-10-27T00:30:00Z", "2024-10-27T01:30:00Z"]
+
+
 def has_locations(cluster: Cluster) -> bool:
     return bool(bare(cluster).get_flight_info(query(FROM_WORKERS)).endpoints[0].locations)
 

@@ -343,3 +343,26 @@ def test_cli41_a_commit_whose_reply_arrived_is_not_doubted(db, proxy, autocommit
         proxy.cut()
         cursor.execute("COMMIT")
     assert keys(db) == [1, 2]
+
+
+@pytest.mark.parametrize("end", ["commit", "rollback"])
+def test_cli45_a_query_does_not_use_up_the_doubt_in_a_drivers_block(cluster, db, end):
+    proxy = LosesReplies(cluster)
+    with adbc.connect(f"grpc://{proxy.address}") as connection, connection.cursor() as cursor:
+        cursor.execute(insert(2))
+        if end == "commit":
+            db.execute("CREATE OR REPLACE TABLE t (a int)")
+        proxy.lose_reply(cursor, "COMMIT")
+        assert cursor.execute("SELECT 1").fetchall() == [(1,)]
+        assert told(getattr(connection, end)) == "08007"
+
+
+@known_issue("outside a block, a query uses up the doubt", fails_with="None == '08007'")
+def test_cli45_nor_does_it_after_a_block_of_sql(cluster, db):
+    proxy = LosesReplies(cluster)
+    uri = f"grpc://{proxy.address}"
+    with adbc.connect(uri, autocommit=True) as connection, connection.cursor() as cursor:
+        cursor.execute(f"BEGIN; {insert(2)}")
+        proxy.lose_reply(cursor, "COMMIT")
+        assert cursor.execute("SELECT 1").fetchall() == [(1,)]
+        assert told(cursor.execute, "ROLLBACK") == "08007"

@@ -504,8 +504,10 @@ impl Session {
     /// Fails if the transaction's state or its modes forbid the statement that is about to run.
     pub(super) async fn enter(&mut self, statement: &Statement) -> Result<()> {
         let command = &statement.command;
-        let was_in_doubt = std::mem::take(&mut self.commit_is_in_doubt);
         let ends = matches!(command, Command::Transaction(Control::End { .. }));
+        // A driver's next block has the same id, and a query does not show that its client means that one.
+        let stays_in_doubt = self.drivers_block().is_some() && !ends && command.is_for_everyone();
+        let was_in_doubt = !stays_in_doubt && std::mem::take(&mut self.commit_is_in_doubt);
         if let Some(loss) = self.loss.take() {
             if ends {
                 self.end(false, false).await?;

@@ -112,6 +112,9 @@ pub fn refuse_times(columns: &Schema) -> Result<()> {
         column.name()
     );
     Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-        .with_detail("Outside UTC it would shift them by hours, and it does not say where it is.")
+        .with_detail(
+            "Outside UTC it would shift them by hours, and it does not say where it is. \
+             Other Java clients that return cookies can look like it.",
+        )
         .with_hint("Add that zone to the URL, as in timezone=UTC or timezone=Europe/Berlin."))
 }

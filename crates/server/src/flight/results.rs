@@ -60,6 +60,8 @@ pub struct Delivery {
     pub begun: CancellationToken,
     /// Earlier statements of its call have taken effect.
     pub follows_effects: AtomicBool,
+    /// It was asked for in a way that Arrow's JDBC driver never asks.
+    pub is_unlike_jdbc: AtomicBool,
     /// Cancelled once it has had a reader.
     claimed: CancellationToken,
     owner: Owner,
@@ -126,6 +128,7 @@ impl Results {
             turn: Mutex::default(),
             backlog: Backlog::new(coming, rows).into(),
             confirmed: watch::Sender::new(rows),
+            is_unlike_jdbc: AtomicBool::new(false),
             reminded: AtomicBool::new(false),
             receipts: answer.receipts().await,
         });

@@ -84,6 +84,7 @@ impl Service {
         self.may_change_session();
         let call = self.call_to_run(&command, &prepared).await?;
         let values = self.flight_session.failing_in(call.scope, prepared.only_run().await).await?;
+        let is_unlike_jdbc = is_unlike_jdbc(&command, &prepared);
         let (Ran { outcome, numeric, has_committed }, interrupt) =
             self.flight_session.run(prepared.sql, values, call).await?;
         match outcome {
@@ -94,6 +95,7 @@ impl Service {
                 let delivery =
                     results.add(identity, meter, answer, interrupt, start, numeric).await;
                 delivery.follows_effects.store(self.notes.has_effects.load(Relaxed), Relaxed);
+                delivery.is_unlike_jdbc.store(is_unlike_jdbc, Relaxed);
                 Ok(Started::Rows(delivery))
             }
             Outcome::Done(done) => {
@@ -126,8 +128,7 @@ impl Service {
     }
 
     fn call_of(&self, command: &Command, prepared: &Prepared) -> Call {
-        use Command::{CommandStatementQuery, CommandStatementUpdate};
-        let is_unprepared = matches!(command, CommandStatementQuery(_) | CommandStatementUpdate(_));
+        let is_unprepared = is_unprepared(command);
         let scope = Scope::of(prepared.transaction.as_deref());
         if is_unprepared {
             self.note_named(scope);
@@ -136,8 +137,7 @@ impl Service {
             Scope::Unnamed if !is_unprepared && self.client.is_adbc() => Scope::Open,
             scope => scope,
         };
-        // Arrow's JDBC driver prepares every statement, and binds the columns that it was told of.
-        let is_unlike_jdbc = is_unprepared || prepared.binds_own_columns();
+        let is_unlike_jdbc = is_unlike_jdbc(command, prepared);
         let mut call = self.call(scope, is_unlike_jdbc);
         let is_jdbc = !is_unlike_jdbc && self.client.is_jdbc();
         call.restrictions.needs_zone =
@@ -244,6 +244,12 @@ impl Service {
         })
     }
 
+    /// That into which the answer's times must be converted, if any.
+    fn zone_for(&self, delivery: &Delivery) -> Option<JvmZone> {
+        let is_for_jdbc = self.client.is_surely_jdbc() || !delivery.is_unlike_jdbc.load(Relaxed);
+        self.jvm_zone.clone().filter(|it| is_for_jdbc && it.converts_any(&delivery.schema))
+    }
+
     /// Where a driver may try for the rows, in order. With none, it uses its connection. So must a
     /// client that came through a proxy, since it may reach no coordinator by that one's address.
     fn locations(&self, delivery: &Delivery) -> Vec<String> {
@@ -255,9 +261,7 @@ impl Service {
             return Vec::new();
         }
         // Version 18 of the JDBC driver shows no cookie on another connection, and so is not known there.
-        let is_converted =
-            self.jvm_zone.as_ref().is_some_and(|it| it.converts_any(&delivery.schema));
-        if is_converted && !self.client.is_surely_jdbc() {
+        if self.zone_for(delivery).is_some() && !self.client.is_surely_jdbc() {
             return Vec::new();
         }
         let scheme = if self.peer.encrypted { "grpc+tls" } else { "grpc+tcp" };
@@ -339,9 +343,9 @@ impl Service {
             error if follows_effects => after_earlier_effects(error),
             error => error,
         };
-        let schema = delivery.schema.clone();
+        let (schema, zone) = (delivery.schema.clone(), self.zone_for(&delivery));
         let mut messages = results.read(delivery, position.bookmark(), confirmations);
-        if let Some(zone) = self.jvm_zone.clone().filter(|it| it.converts_any(&schema)) {
+        if let Some(zone) = zone {
             messages = zone.convert(messages, schema, self.client.is_surely_jdbc());
         }
         self.notes.read.get_or_init(|| permit);
@@ -468,6 +472,15 @@ impl FlightService for Service {
         };
         reply(Ok(all(ACTIONS.map(action))))
     }
+}
+
+fn is_unprepared(command: &Command) -> bool {
+    matches!(command, Command::CommandStatementQuery(_) | Command::CommandStatementUpdate(_))
+}
+
+/// Arrow's JDBC driver prepares every statement, and binds the columns that it was told of.
+fn is_unlike_jdbc(command: &Command, prepared: &Prepared) -> bool {
+    is_unprepared(command) || prepared.binds_own_columns()
 }
 
 async fn next(incoming: &mut Streaming<FlightData>) -> Result<Option<FlightData>> {
