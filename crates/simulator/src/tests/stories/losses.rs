@@ -222,3 +222,16 @@ fn r12_a_worker_that_drains_hands_its_copy_to_a_third() {
         assert_eq!(story.play_out(&[third]), Some(Ok(())), "copy {leaves}");
     }
 }
+
+#[test]
+fn r12_a_draining_workers_copy_serves_until_the_third_is_made() {
+    for leaves in 0..2 {
+        let (mut story, copies) = Story::streaming_random_groups();
+        let (leaver, other) = (copies[leaves].0, copies[1 - leaves].0);
+        let third = WORKERS.into_iter().find(|it| ![leaver, other].contains(it)).unwrap();
+        story.step(Event::Reported { worker: leaver, report: Report::Draining });
+        story.hear_only(&WORKERS);
+        story.step(Event::Disconnected { worker: other });
+        assert_eq!(story.play_out(&[leaver, third]), Some(Ok(())), "copy {leaves}");
+    }
+}
