@@ -2,13 +2,14 @@
 
 import contextlib
 import sqlite3
+import subprocess
 import time
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
 
-from harness import disks, flight
+from harness import disks, flight, paths
 from harness.cluster import Cluster, wait_until
 from harness.preload import preloading
 from tests.bugs.test_storage import run, small_cluster
@@ -137,3 +138,27 @@ def test_rec34_a_start_with_a_clock_that_is_ahead_forgets_no_living_coordinator(
             assert len(catalog.execute(names).fetchall()) == 2
             first.kill()
             wait_until(lambda: len(catalog.execute(names).fetchall()) == 1, "the dead to go")
+
+
+@pytest.mark.long
+def test_rec37_a_clock_that_is_ahead_gives_up_no_query_whose_owner_restarts(tmp_path):
+    rows = 300_000
+    with with_clocks(tmp_path, [0, DAY]) as cluster:
+        owner, other = cluster.coordinators
+        run(
+            cluster, f"CREATE TABLE t AS SELECT i, md5(i::text) s FROM generate_series(1, {rows}) i"
+        )
+        servers = f"{owner.doors['flight']},{other.doors['flight']}"
+        sql = "SELECT i, repeat(s, 24) FROM t ORDER BY 1"
+        command = [paths.PROGRAM, "sql", "--format", "csv", "--server", servers, "-c", sql]
+        for _ in range(3):
+            with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as shell:
+                lines = [shell.stdout.readline() for _ in range(1000)]
+                other.kill()
+                owner.kill()
+                for node in other, owner:
+                    cluster.restart(node)
+                    wait_until(lambda node=node: cluster.active_workers(node), "its start")
+                    time.sleep(1)
+                lines += shell.stdout.readlines()
+                assert len(lines) == rows + 1, shell.stderr.read()

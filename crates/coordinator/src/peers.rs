@@ -399,10 +399,11 @@ impl Rounds {
         let alive = roll.coordinators.iter().filter(|it| it.is_alive()).map(|it| it.id);
         let (alive, number) = (alive.collect::<Vec<_>>(), query.term.query.0 as usize);
         let own_turn = alive.iter().cycle().nth(number % alive.len().max(1)) == Some(&self.id);
-        let hopeless = !query.recoverable
-            || query.term.epoch == Term::LAST_EPOCH
-            || silence > 2 * TIME_TO_RETURN;
-        if hopeless && witnessed > ABANDONED_AFTER {
+        let is_final = !query.recoverable || query.term.epoch == Term::LAST_EPOCH;
+        let hopeless = is_final || silence > 2 * TIME_TO_RETURN;
+        // A silence from before its watch rests on a clock that may be wrong, so the client gets time.
+        let is_sure = is_final || self.witness_since.elapsed() > ABANDONED_AFTER;
+        if hopeless && is_sure && witnessed > ABANDONED_AFTER {
             let message = "the coordinator stopped before the query ended";
             self.fail(query.term, Error::new(SqlState::ADMIN_SHUTDOWN, message));
         } else if !hopeless
