@@ -406,3 +406,31 @@ def test_p57_a_query_outlives_dead_connections_to_the_catalog(tmp_path, idle_sec
                 with contextlib.suppress(TimeoutError):
                     wait_until(lambda: run(cluster, failed), "it to be given up", 20)
                 assert connection.execute("MOVE ALL IN c").statusmessage == "MOVE 299999"
+
+
+@pytest.mark.long
+def test_rec39_restarts_of_the_database_in_a_row_make_no_client_run_a_read_again(tmp_path):
+    with Cluster(tmp_path, [], 3, 1, "256MiB", coordinators=2, catalog="postgres") as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        end = time.monotonic() + 25
+
+        def read(_) -> int:
+            answers = 0
+            with cluster.connect() as connection:
+                while time.monotonic() < end:
+                    try:
+                        assert connection.execute("SELECT n FROM t").fetchall() == [(1,)]
+                        answers += 1
+                    except psycopg.Error as error:
+                        assert "may have been replaced" not in str(error)
+            return answers
+
+        with concurrent.futures.ThreadPoolExecutor(6) as pool:
+            answers = pool.map(read, range(6))
+            while time.monotonic() < end:
+                for turn in range(3):
+                    cluster.postgres.crash()
+                    cluster.postgres.start()
+                    time.sleep(0.1 * turn)
+                time.sleep(1)
+            assert all(list(answers))

@@ -285,9 +285,14 @@ impl Session {
     ) -> Result<Description> {
         self.activity.note_statement(&statement.text);
         self.check_usable(Some(statement))?;
-        let proof = self.await_catalog(statement).await?;
-        let description = self.describe_by_catalog(statement, declared).await;
-        self.check_catalog(statement, proof).await.and(description)
+        loop {
+            let proof = self.await_catalog(statement).await?;
+            let description = self.describe_by_catalog(statement, declared.clone()).await;
+            let checked = self.check_catalog(statement, proof).await;
+            if checked != Err(pivotwell_catalog::unproven()) {
+                return checked.and(description);
+            }
+        }
     }
 
     async fn describe_by_catalog(

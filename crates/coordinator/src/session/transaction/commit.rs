@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use itertools::Itertools;
-use pivotwell_catalog::{KeysInDoubt, Scope, Table, conflict, is_conflict, keys_conflict};
+use pivotwell_catalog::{
+    KeysInDoubt, Scope, Table, conflict, is_conflict, keys_conflict, unproven,
+};
 use pivotwell_dialect::{SCHEMA, quote_identifier};
 use pivotwell_protocol::{Error, Result, SqlState, Term};
 
@@ -104,6 +106,13 @@ impl Session {
                 false if error.is_lost_rows() => {
                     matches!(statement.command, Command::Export(_) | Command::Explain { .. })
                         && tries < MOST_TRIES
+                }
+                // It has had no effect, and its client has none of its rows.
+                false if *error == unproven() => {
+                    let only_reads =
+                        matches!(statement.command, Command::Query(_) | Command::Explain { .. });
+                    let is_undone = is_alone && !commits && statement.is_transactional_write();
+                    (only_reads || is_undone) && tries < most_tries
                 }
                 false => {
                     is_alone && (is_conflict(error) || came_second(error)) && tries < most_tries
