@@ -16,3 +16,6 @@ marks its remaining writes as rolled back, since they can no longer commit. It d
 **Cost.** Format: `queries` has a column `unsettled`, with a partial index. A write that does not commit at once updates its row twice more, without waiting for another sync. Not timed.
 
 **Second try.** The first case held in an independent test, which found [cli28](cli28-an-idle-statement-turned-failed.md) beside it.
+
+**After a recovery.** A later test saw five uncommitted writes stay `finished`. In the one that was read, a lagging failover and `RECOVER CATALOG` followed the kill.
+By reading, that is the case of the unproven catalog above: the replicas bring back commits, but not the clearing of marks. The outcome is then unknown, and the row stays as the docs say.

@@ -16,5 +16,7 @@ ordered was not.
 its copy goes on standby, as a silent worker's does, and a third worker makes another. Tasks that began with the old copy go on reading it.
 New readers wait for the copying, which is the cost. The test is `r12_…` in `crates/simulator/src/tests/stories/losses.rs`.
 
+**A suspicion that was wrong.** If the other holder dies before the third copy exists, the copy on standby is taken up again. A second `r12_…` there shows that.
+
 **Left: a cluster of two.** While one worker restarts, the other has the only copy, and until it has been copied back. To mend that, outputs would have to outlive their process, which is a feature.
 `test_r12_…` in `tests/bugs/test_open_limits.py` shows it, with `-m long`, and is expected to fail.

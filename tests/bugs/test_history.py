@@ -14,7 +14,7 @@ from harness import disks, flight
 from harness.client import Client
 from harness.cluster import wait_until
 from harness.preload import preloading
-from tests.bugs import on_each_catalog
+from tests.bugs import known_issue, on_each_catalog
 from tests.bugs.test_files import write
 from tests.bugs.test_promises import stage
 from tests.bugs.test_storage import run, small_cluster
@@ -236,3 +236,15 @@ def test_p10_the_history_agrees_with_a_write_in_a_block_whose_end_was_held_up(tm
             with pytest.raises(psycopg.errors.CannotConnectNow):
                 run(cluster, "BEGIN; INSERT INTO t VALUES (1)")
         assert wait_until(lambda: run(cluster, row), "its end") == [("failed",)]
+
+
+@known_issue("rec38: a profile is saved after its query", fails_with="its profile", strict=False)
+def test_rec38_a_finished_query_keeps_its_profile_through_a_kill(tmp_path):
+    with small_cluster(tmp_path) as cluster:
+        with cluster.connect(application_name="profiled") as connection:
+            connection.execute("SELECT max(md5(n::text)) FROM generate_series(1, 9999) n")
+            cluster.restart(cluster.coordinator)
+        wait_until(cluster.active_workers, "the workers")
+        steps = """SELECT count(*) FROM system.query_steps JOIN system.queries q USING (query_id)
+            WHERE q.application_name = 'profiled'"""
+        assert run(cluster, steps) != [(0,)], "its profile is lost"
