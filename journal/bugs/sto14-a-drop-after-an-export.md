@@ -26,4 +26,4 @@ So the first counts, with two exceptions. Any later read stands in for a query o
 
 **Cost.** PostgreSQL commits some of these transactions, and loses the rows. Here they must run again. A query takes one more lock in memory. Not timed.
 
-**Second try.** None yet.
+**Second try.** It found [sto16](sto16-a-later-read-erased-an-export.md), which narrowed those exceptions.

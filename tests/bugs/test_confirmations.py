@@ -89,7 +89,7 @@ def end_around_a_change(shared, before: str, change: str, after: str) -> str | N
         return None
 
 
-INSERT, DROP = "INSERT INTO t VALUES (4)", "DROP TABLE t"
+INSERT, DROP, COUNT = "INSERT INTO t VALUES (4)", "DROP TABLE t", "SELECT count(*) FROM t"
 
 
 @pytest.mark.parametrize(
@@ -136,6 +136,31 @@ def test_sto14_a_drop_takes_no_row_that_an_earlier_query_missed(shared, before, 
 )
 def test_sto14_a_transaction_that_misses_no_row_commits(shared, before, change, after):
     assert end_around_a_change(shared, before, change, after) is None
+
+
+@pytest.mark.parametrize(
+    "before, change, after",
+    [
+        (
+            "COPY t TO 'FILES/d.csv'",
+            f"{INSERT}; CREATE OR REPLACE TABLE t AS SELECT * FROM t",
+            COUNT,
+        ),
+        ("COPY t TO 'FILES/e.csv'", INSERT, "SELECT * FROM t"),
+        ("COPY t TO 'FILES/f.parquet'", INSERT, "COPY t TO 'FILES/f.csv'"),
+        ("COPY (SELECT sum(n) FROM t) TO 'FILES/g.csv'", INSERT, COUNT),
+        ("SELECT array_agg(n) FROM t LIMIT 1", INSERT, COUNT),
+        ("SELECT max(a) FROM (SELECT string_agg(n::text, ',') a FROM t) s", INSERT, COUNT),
+        ("SELECT * FROM t", INSERT, "SAVEPOINT s; SELECT * FROM t; ROLLBACK TO s"),
+        (
+            "CREATE VIEW w AS SELECT n FROM t WHERE n > 0; SELECT * FROM w",
+            INSERT,
+            "CREATE OR REPLACE VIEW w AS SELECT n FROM t WHERE n < 0; SELECT * FROM w",
+        ),
+    ],
+)
+def test_sto16_a_later_read_hides_no_missed_row(shared, before, change, after):
+    assert end_around_a_change(shared, before, change, f"{after}; {DROP} CASCADE") == "40001"
 
 
 def test_sto14_the_last_statement_of_a_pipeline_rests_on_its_queries(shared):

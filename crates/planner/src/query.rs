@@ -226,37 +226,42 @@ pub struct ListedFile {
 impl Query {
     /// Whether its answer is known to be at most one row, which collects no others.
     pub fn is_summary(&self) -> bool {
-        let mut relations = vec![&self.root];
-        while let Some(relation) = relations.pop() {
+        // Each with whether it must have at most one row.
+        let shared = self.shared.iter().map(|it| (it, false));
+        let mut relations = Vec::from_iter(shared.chain([(&self.root, true)]));
+        while let Some((relation, is_single)) = relations.pop() {
             use Relation::*;
             match relation {
-                Aggregate { aggregate, .. }
-                    if aggregate.keys.is_empty() && aggregate.sets.is_none() =>
-                {
-                    if !aggregate.calls.iter().all(|it| it.is_bounded) {
+                Aggregate { aggregate, .. } if aggregate.calls.iter().any(|it| !it.is_bounded) => {
+                    return false;
+                }
+                Aggregate { input, aggregate } => {
+                    let has_groups = !aggregate.keys.is_empty() || aggregate.sets.is_some();
+                    if is_single && has_groups {
                         return false;
                     }
+                    relations.push((input, false))
                 }
-                Limit { fetch: Some(0 | 1), .. } => {}
-                Union { inputs, .. } if inputs.len() <= 1 => relations.extend(inputs),
+                Limit { input, fetch, .. } => {
+                    relations.push((input, is_single && !matches!(fetch, Some(0 | 1))))
+                }
                 Filter { input, .. } | Project { input, .. } | Sort { input, .. } => {
-                    relations.push(input)
+                    relations.push((input, is_single))
                 }
-                Limit { input, .. } => relations.push(input),
-                Join {
-                    kind: JoinType::Semi | JoinType::Anti | JoinType::Mark(_), left, ..
-                } => relations.push(left),
-                Join { left, right, .. } => relations.extend([&**left, right]),
-                Scan { table, .. } => {
-                    // The one row that a query without `FROM` reads.
-                    let is_constant = |it: &ListedFile| {
-                        it.file.stored.is_none() && matches!(it.row_groups[..], [(Rows(1), _)])
-                    };
-                    if !matches!(&self.tables[table.index()].files[..], [only] if is_constant(only))
-                    {
-                        return false;
-                    }
+                Join { kind, left, right, .. } => {
+                    let only_tests =
+                        matches!(kind, JoinType::Semi | JoinType::Anti | JoinType::Mark(_));
+                    relations.extend([(&**left, is_single), (right, is_single && !only_tests)])
                 }
+                Union { inputs, .. } if !is_single || inputs.len() <= 1 => {
+                    relations.extend(inputs.iter().map(|it| (it, is_single)))
+                }
+                Scan { .. } | Shared { .. } if !is_single => {}
+                // The one row that a query without `FROM` reads.
+                Scan { table, .. }
+                    if let [only] = &self.tables[table.index()].files[..]
+                        && only.file.stored.is_none()
+                        && matches!(only.row_groups[..], [(Rows(1), _)]) => {}
                 _ => return false,
             }
         }

@@ -24,24 +24,28 @@ pub enum Reading {
     Rows { fingerprint: Option<u64> },
 }
 
-/// By the table's name.
+/// By the table's name, those that nothing stands in for, oldest first.
 #[derive(Clone, Default)]
-pub struct QueryReads(BTreeMap<String, TableReads>);
+pub struct QueryReads(BTreeMap<String, Vec<QueryRead>>);
 
-#[derive(Clone)]
-struct TableReads {
-    id: i64,
-    /// Those that nothing stands in for, oldest first, each with the revision that it saw.
-    readings: Vec<(Reading, u64)>,
+#[derive(Clone, Copy)]
+struct QueryRead {
+    reading: Reading,
+    /// The id of the table that had the name.
+    table: i64,
+    revision: u64,
 }
 
-impl TableReads {
-    fn note(&mut self, reading: Reading, revision: u64) {
-        let can_repeat = reading != Reading::Rows { fingerprint: None };
-        self.readings.retain(|it| it.0 != Reading::Summary && !(can_repeat && it.0 == reading));
-        match self.readings.get_mut(MOST_QUERIES - 1) {
-            Some(last) => last.0 = Reading::Rows { fingerprint: None },
-            None => self.readings.push((reading, revision)),
+impl QueryReads {
+    fn note(&mut self, name: &str, read: QueryRead) {
+        let reads = self.0.entry(name.to_owned()).or_default();
+        let can_repeat = read.reading != Reading::Rows { fingerprint: None };
+        reads.retain(|it| {
+            it.reading != Reading::Summary && !(can_repeat && it.reading == read.reading)
+        });
+        match reads.get_mut(MOST_QUERIES - 1) {
+            Some(last) => last.reading = Reading::Rows { fingerprint: None },
+            None => reads.push(read),
         }
     }
 }
@@ -54,7 +58,7 @@ impl Uncommitted {
         before: &Contents,
         after: &Contents,
     ) -> Result<()> {
-        for (name, TableReads { id, readings }) in &self.query_reads.0 {
+        for (name, reads) in &self.query_reads.0 {
             let Some(table) = before.tables.get(name) else { continue };
             if after.meaning(name) == Meaning::Table(table.id) || !table.definition.is_stored() {
                 continue;
@@ -63,10 +67,9 @@ impl Uncommitted {
             let is_read =
                 |it: &Edit| matches!(it, Edit::Read { table: it, .. } if it.id == table.id);
             let is_read_by_write = self.edits.iter().any(is_read);
-            let mut counted =
-                readings.iter().filter(|it| it.0 != Reading::Summary || !is_read_by_write);
-            if let Some(&(_, revision)) = counted.next()
-                && (table.id != *id || has_rows_since(db, *id, revision)?)
+            let counts = |it: &&QueryRead| it.reading != Reading::Summary || !is_read_by_write;
+            if let Some(first) = reads.iter().find(counts)
+                && (first.table != table.id || has_rows_since(db, table.id, first.revision)?)
             {
                 return Err(changed_since_read(name));
             }
@@ -93,13 +96,9 @@ impl Catalog {
                 // The transaction has made it, so nobody else can add to it.
                 continue;
             }
-            let unread = || TableReads { id: *id, readings: Vec::new() };
-            let reads = uncommitted.query_reads.0.entry(definition.name.clone());
-            let reads = reads.or_insert_with(unread);
-            if reads.id != *id {
-                *reads = unread();
-            }
-            reads.note(reading, revision);
+            uncommitted
+                .query_reads
+                .note(&definition.name, QueryRead { reading, table: *id, revision });
         }
     }
 

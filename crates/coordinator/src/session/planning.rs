@@ -48,6 +48,8 @@ pub struct Planning {
     pub snapshot: Option<Arc<Snapshot>>,
     /// And in the external ones.
     pub listings: Option<Arc<Listings>>,
+    /// Its transaction can go on though it fails, and so shows nothing.
+    pub follows_savepoint: bool,
 }
 
 /// Where a query that runs in a sandbox leaves its row in the history, once it has one.
@@ -67,6 +69,13 @@ struct RowSink {
     /// One permit for each of [`ROWS_AHEAD_BYTES`].
     room: Arc<Semaphore>,
     has_sent: bool,
+}
+
+/// Of a query's rows.
+#[derive(Clone, Copy, PartialEq)]
+enum Receiver {
+    Client,
+    File,
 }
 
 enum Wanted {
@@ -125,7 +134,7 @@ impl Planning {
         }
         let (driver, settings) = (self.engine.driver.clone(), self.settings());
         let (ordering, _wanted) = self.engine.ordering(&self.inputs.viewer.identity.name);
-        self.lower_then(move |lowered, _| {
+        self.lower_then(Receiver::Client, move |lowered, _| {
             lowered.outline.map_or_else(|| driver.explain(lowered.query, settings, &ordering), Ok)
         })
         .await
@@ -141,12 +150,12 @@ impl Planning {
             let running = engine.driver.submit(id, user, lowered, settings, &ordering)?;
             Ok((schema, Source::Cluster(Box::new(running))))
         };
-        self.lower_then(submit).await
+        self.lower_then(Receiver::Client, submit).await
     }
 
     /// A query for the cluster, whatever it reads, and its columns.
     pub async fn lower(self) -> Result<(Lowered, SchemaRef)> {
-        self.lower_then(|lowered, schema| Ok((lowered, schema))).await
+        self.lower_then(Receiver::File, |lowered, schema| Ok((lowered, schema))).await
     }
 
     /// `None` if the table exists, and the statement is content with that.
@@ -202,16 +211,23 @@ impl Planning {
 
     async fn lower_then<U: Send + 'static>(
         self,
+        receiver: Receiver,
         finish: impl FnOnce(Lowered, SchemaRef) -> Result<U> + Send + 'static,
     ) -> Result<U> {
         let (snapshot, catalog) = (self.snapshot.clone(), self.engine.catalog().clone());
-        let inputs = self.inputs.clone();
+        let (inputs, can_repeat) = (self.inputs.clone(), !self.follows_savepoint);
         let restore = move |(query, SentSchema(schema)): (SentQuery, _), tables: &TableServer| {
             let lowered = tables.restore(query)?;
             let checked = snapshot.iter().try_for_each(|it| it.check(&catalog, &tables.read()));
             checked.map_err(|it| if lowered.outline.is_some() { conceal(it, None) } else { it })?;
             if !matches!(inputs.statement.command, Command::Explain { .. }) {
-                tables.note_query(reading(&inputs, &lowered));
+                tables.note_query(match receiver {
+                    Receiver::Client if lowered.query.is_summary() => Reading::Summary,
+                    Receiver::Client if can_repeat => {
+                        Reading::Rows { fingerprint: fingerprint(&inputs, &lowered) }
+                    }
+                    _ => Reading::Rows { fingerprint: None },
+                });
             }
             finish(lowered, schema)
         };
@@ -239,12 +255,10 @@ impl Planning {
     }
 }
 
-fn reading(Inputs { statement, parameters, .. }: &Inputs, lowered: &Lowered) -> Reading {
-    if lowered.query.is_summary() {
-        return Reading::Summary;
-    }
-    let hash = || BuildHasherDefault::<DefaultHasher>::new().hash_one(&statement.text);
-    Reading::Rows { fingerprint: parameters.is_empty().then(hash) }
+/// The program is part of it, since a view or a setting can give the same text another meaning.
+fn fingerprint(Inputs { statement, parameters, .. }: &Inputs, lowered: &Lowered) -> Option<u64> {
+    let hasher = BuildHasherDefault::<DefaultHasher>::new();
+    parameters.is_empty().then(|| hasher.hash_one((&statement.text, lowered.program.encode())))
 }
 
 impl Conversation {

@@ -219,6 +219,7 @@ impl Session {
             prepared: prepared.collect(),
             assignments: self.assignments.clone(),
             snapshot: self.snapshot(),
+            follows_savepoint: self.has_savepoint(),
             listings: self.listings(),
         }
     }
