@@ -15,4 +15,4 @@ That is not done if a key has a subquery or is volatile, or inside another subqu
 
 **Cost.** The chosen rows are sorted a second time. Not timed.
 
-**Second try.** None yet.
+**Second try.** It found [sql39](sql39-an-unread-column-of-the-top-rows.md).

@@ -57,6 +57,15 @@ def test_sql28_a_subquery_meets_only_the_rows_of_a_sorted_limit(agree, item):
         SELECT {item} AS x FROM {NOTES} ORDER BY qty = 0, note DESC LIMIT 2) s""")
 
 
+@pytest.mark.parametrize(
+    "item",
+    ["(SELECT count(*) FROM t WHERE id < note)", "(SELECT max(a) FROM t WHERE id <= note) + qty"],
+)
+def test_sql39_the_top_rows_have_no_column_that_nothing_reads(agree, item):
+    rows = f"(SELECT note, qty, ref::int AS unread FROM {NOTES}) s"
+    agree(f"SELECT note, {item} FROM {rows} ORDER BY note DESC LIMIT 2")
+
+
 def test_sql28_a_subquery_can_still_be_the_order(agree):
     agree(f"SELECT (SELECT -max(id) FROM t WHERE id <= note) FROM {NOTES} ORDER BY 1 LIMIT 2")
 
