@@ -17,4 +17,4 @@ A merge of small files is not checked, since it must go on for what earlier vers
 **Cost.** Each text that is stored or sent to a PostgreSQL client is searched once. Not timed. Clients that go by a value's length, such as psycopg 3, used to get such a text whole.
 A write's plan has one more field between nodes.
 
-**Second try.** None yet.
+**Second try.** It found [cli47](cli47-a-nul-in-the-catalog.md).

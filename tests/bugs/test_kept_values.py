@@ -9,6 +9,7 @@ import pytest
 
 from harness import flight, paths
 from harness.cluster import Cluster
+from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, ours, referee, servers
 from tests.test_postgres import Wire
 
@@ -81,6 +82,15 @@ def test_cli37_a_files_text_with_a_nul_is_neither_stored_nor_sent_to_be_cut(tmp_
         with flight.connect(cluster) as connection, connection.cursor() as cursor:
             cursor.execute("SELECT max(t) FROM f")
             assert cursor.fetchall() == [(texts[0],)]
+
+
+@known_issue("cli47: a NUL in a definition fails the catalog's tables", fails_with="22021")
+def test_cli47_a_nul_in_a_columns_name_keeps_nobody_from_listing_columns(tmp_path):
+    pq.write_table(pa.table({"i\0d": [1]}), tmp_path / "f.parquet")
+    with Cluster(tmp_path / "cluster", [tmp_path], 2, 1, "256MiB") as cluster:
+        db = cluster.connect()
+        db.execute(f"CREATE EXTERNAL TABLE f STORED AS PARQUET LOCATION '{tmp_path}/f.parquet'")
+        assert db.execute("SELECT column_name FROM information_schema.columns").fetchall()
 
 
 def test_gap5_postgresql_loads_all_of_the_shells_csv(cluster, referee):
