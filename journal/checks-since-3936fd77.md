@@ -14,6 +14,9 @@ All were on a machine with a load of three times its cores, or more.
 | `f60f7d3e` | The build | A missing import. |
 | `844c1bba` | Five of q134's checks of plans, and `test_explain.py` | q134's fix showed an internal name in plans. |
 | | q5 in `test_views.py` | ops43's first fix passed over every view that has today's mark. |
+| `85c368e5` | The build | Two branches each changed one export. |
+| `5d995b25` | `test_ops54_a_disk_speaks_…` | [ops60](bugs/ops60-workers-renamed-right-after-a-recovery.md), a race in the product |
+| | `test_explain.py` | [sql37](bugs/sql37-a-constant-that-explain-cannot-write.md) |
 
 `366277be` passed, under a load of 50 to 230, and so did `f1659985`.
 
@@ -55,9 +58,14 @@ The scheduler's simulator passed 100,000 seeds from 74000000 on `f1659985`.
 | The fixes of files, hiding views and SQL | `1de9561b` | lak23 to lak26, sec16, sec17, sql27 and cli35. sec13, sec15, sql23, sql24, sql26, cli19, cli20, cli22 and k77 held. |
 | The operator's tools | `1de9561b` | ops57 to ops59. ops25, ops37, ops39 and ops43 held. Of 93 random histories, one failed by a refused `RECOVER`, eight ended unchecked and three were stopped. Nothing was lost in 16 runs with two primaries. |
 | Other cases of the known bugs | `1de9561b` | led19, cli37, gap10, and sql28 to sql31 |
+| Load, with stalls aimed at pivots, relays and ordered answers: 35 runs, 49,533 statements | `5d995b25` | run20 to run23, sto15, and rec37 to rec39. The record had no wrong, doubled or lost row, and no hang. One run failed by the test's own harness. run18, run19, r12, rec29, rec31 to rec33, rec35, rec36, sto12, c34 and n26 held. |
+| The operator's tools: 40 sequences, 113 recoveries, 32 upgrades | `5d995b25` | ops62 to ops67, three of them made by fixes. ops50, ops56, ops58 and sto13 held. |
+| Drivers under cuts, and the fixes of SQL | `5d995b25` | cli40 to cli42, sec18, sql35 and sql36. cli32 did not hold in 26 of 724 runs. cli29, cli36, k79, n43, n26, a33, c47, sql27, gap10 and sec17 held. |
+| The next fixes of Flight SQL: 722 random runs of Go, 1,151 of ADBC | Drafts on `6d9dcc61` | cli43 to cli46, three of them made by fixes. No random run went wrong. |
+| The next fixes of SQL and files | The same | run24, run25, sql38, sql39, cli47, lak28 and lak29, six of them made by fixes. run20 to run22, sql31, sql32, sql34, sec18, lak3, lak4, lak20, lak26, lak27, cli38 and cli39 held. |
+| The next fixes of the catalog: 68 disasters, 76 renamings, 386 inserts beside an export and a drop | The same | ops69 to ops72 and sto16, all gaps that the fixes had left. ops59, ops60, ops64 and ops65 held. |
 
 The reports of ops18, rec14, rec15 and rec18 to rec21 were lost with a machine before anybody had worked on them. They must be found again.
-No fix after `1de9561b` has had an independent test.
 
 Three leads about the operator's tools became [ops53](bugs/ops53-a-damaged-cluster-file.md), [ops54](bugs/ops54-a-recovery-refuses-renamed-workers.md) and [ops55](bugs/ops55-renamed-workers-and-an-emptied-disk.md).
 
@@ -65,14 +73,16 @@ Leads that nobody has followed, each seen once or twice:
 
 - A cursor beside a Flight SQL transaction, named like one inside it, is confirmed and dropped.
 
+Leads on `5d995b25`:
+
+- Coordinators that are upgraded just after several were killed exit, and name a dead one. A second start works.
+- `row_number() OVER ()` over a series of timestamps took 0.5 s for 20,000 rows, and 5.5 s for 40,000.
+
 Leads on `1de9561b`:
 
-- `BEGIN; COPY t TO …; DROP TABLE t; COMMIT` commits over another session's insert between the two. After `INSERT … SELECT` it fails with 40001.
-- Three finished queries' `cpu_seconds` differed from the sums over their steps.
 - Five uncommitted writes stayed `finished`, one of them after a lagging failover and `RECOVER`.
 - An export of 27 GB to one file filled a worker's disk of 1 GiB.
 - By reading, a task that needs a whole worker fails once other users' tasks have come in beside it 12 times. A scan of a 96 MiB page on 256 MiB, beside six and ten users, did not show that in 49 tries.
-- By reading, r12's fix puts a draining worker's copy on standby before the third copy exists.
 
 ### Errors under load, by cause
 
@@ -102,6 +112,17 @@ On `3936fd77`, faults caused 1,983 errors in 114,467 statements under 1,018 faul
 | p27 | 4 |
 | rec29, rec31 | 2 each |
 | rec36, and one that the checker took for rec6 | 1 each |
+
+| Cause | Errors on `5d995b25` |
+|---|---|
+| No connection could be made | 3,689 |
+| Asked for | 1,177 |
+| p17 | 537 |
+| n23 | 459 |
+| n20 | 25 |
+| p18 | 6 |
+| A page that was lost with its worker and its coordinator | 5 |
+| rec39 | 2 |
 
 ## A second reading of the changed tests
 
