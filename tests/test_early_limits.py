@@ -3,6 +3,7 @@
 import psycopg
 import pytest
 
+from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, both_refuse, cases, ours, referee, servers
 
 __all__ = ["agree", "both_refuse", "ours", "referee", "servers"]
@@ -110,6 +111,23 @@ def test_sql33_a_limit_gets_the_only_row_that_passes(agree, sql):
 )
 def test_run23_a_limit_ends_a_recursion_beside_constants(agree, sql):
     agree(f"SET statement_timeout = '60s'; {COUNTING} {sql}")
+
+
+@cases(
+    joined="SELECT n FROM r, (VALUES (1), (2)) v (e) LIMIT 4",
+    subquery="SELECT n FROM r WHERE n = (SELECT max(n) FROM r) LIMIT 1",
+)
+def test_run24_a_recursion_that_can_end_stays_on_the_coordinator(ours, sql):
+    finite = COUNTING.replace("FROM r)", "FROM r WHERE n < 9000)")
+    assert ours.execute(f"EXPLAIN {finite} {sql}").fetchone() == ("On the coordinator:",)
+
+
+@known_issue("a joined recursion whose condition always holds does not end", fails_with="57014")
+def test_run23_also_if_its_condition_always_holds(ours):
+    endless = COUNTING.replace("FROM r)", "FROM r WHERE n > 0)")
+    ours.execute("SET statement_timeout = '2s'")
+    rows = ours.execute(f"{endless} SELECT n FROM r, (VALUES (1), (2)) v (e) LIMIT 2")
+    assert rows.fetchall() == [(1,), (1,)]
 
 
 ENDLESS = "WITH RECURSIVE r(n) AS (SELECT id FROM u WHERE id = 1 UNION ALL SELECT n + 1 FROM r)"

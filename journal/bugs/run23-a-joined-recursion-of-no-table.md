@@ -1,4 +1,4 @@
-# run23: without a table, a `LIMIT` did not end a recursion that is joined
+# run23: without a table, a `LIMIT` did not end a recursion that is joined (open if its step has a condition)
 
 **Found by** an independent test of the fixes of recursions, and by the fixer of [sql33](sql33-a-limit-waited-for-a-whole-series.md).
 
@@ -6,10 +6,13 @@
 
 **Cause.** A query of no table runs on the coordinator. DataFusion's joins collect one side whole, and hold results back until they fill a batch.
 
-**Fix.** Such a query goes to the workers, whose planner suspends a recursion, if it has a recursion, a join or a subquery, and a limit without `ORDER BY`.
+**Fix.** Such a query goes to the workers, whose planner suspends a recursion, if it has an endless recursion, a join or a subquery, and a limit without `ORDER BY`.
+At first any recursion counted, which made [run24](run24-finite-recursions-went-to-workers.md).
 
 **Not chosen.** Batches of one row on the coordinator. Its joins take that size from the query's settings, so all steps would work row by row, and a recursion on the collected side would still not end.
 
-**Cost.** Such a query needs a worker, and cannot call the functions that only `pg_catalog`'s queries have. An endless recursion that is joined to a system table still does not end.
+**Cost.** Such a query needs a worker, and cannot call the functions that only `pg_catalog`'s queries have.
 
-**Test.** `test_run23_…` in `tests/test_early_limits.py`.
+**Open.** A recursion counts as endless only if its step is a `UNION ALL` of itself alone, without `WHERE`. Any other endless one still does not end past a join, unless the query reads a stored table.
+
+**Test.** `test_run23_…` in `tests/test_early_limits.py`, of which one is expected to fail.

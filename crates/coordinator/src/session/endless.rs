@@ -5,14 +5,34 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Query, Select, TableWithJoins, Visitor};
+use datafusion::sql::sqlparser::ast::{
+    Cte, Expr, Query, Select, SetExpr, SetQuantifier, TableFactor, TableWithJoins, Visitor,
+};
+use pivotwell_dialect::folded;
 use pivotwell_visit::Visit;
 
-/// Whether `query` has a recursion, a join or a subquery, and a limit that waits for no sort.
+/// Whether `query` has an endless recursion, a join or a subquery, and a limit that waits for no sort.
 pub(super) fn may_limit_joined_recursion(query: &Query) -> bool {
     let mut found = Found::default();
     let _ = query.visit(&mut found);
     found.recursion && found.join && found.limit
+}
+
+/// Whether its step reads only itself, and drops no row. Any other recursion stays on the coordinator, where a
+/// round takes far less time.
+fn cannot_end(recursion: &Cte) -> bool {
+    let SetExpr::SetOperation { set_quantifier: SetQuantifier::All, right, .. } =
+        &*recursion.query.body
+    else {
+        return false;
+    };
+    let SetExpr::Select(step) = &**right else { return false };
+    let [TableWithJoins { relation: TableFactor::Table { name, .. }, joins }] = &step.from[..]
+    else {
+        return false;
+    };
+    let is_own = matches!(&name.0[..], [only] if only.as_ident().map(folded) == Some(folded(&recursion.alias.name)));
+    is_own && joins.is_empty() && step.selection.is_none()
 }
 
 #[derive(Default)]
@@ -26,7 +46,9 @@ impl Visitor for Found {
     type Break = ();
 
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
-        self.recursion |= query.with.as_ref().is_some_and(|it| it.recursive);
+        let mut recursions =
+            query.with.iter().filter(|it| it.recursive).flat_map(|it| &it.cte_tables);
+        self.recursion |= recursions.any(cannot_end);
         self.limit |=
             query.order_by.is_none() && (query.limit_clause.is_some() || query.fetch.is_some());
         ControlFlow::Continue(())
