@@ -72,3 +72,8 @@ LISTED = "(SELECT ARRAY(SELECT generate_series(1, 20000)) AS l) o"
 )
 def test_run22_the_items_of_a_list_do_not_each_carry_it(agree, sql):
     agree(sql)
+
+
+def test_run25_nor_the_text_that_they_were_split_from(agree):
+    agree("""SELECT count(*), max(g)
+        FROM (SELECT repeat('ab,', 20000) AS s) o, unnest(string_to_array(s, ',')) g""")

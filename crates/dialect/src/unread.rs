@@ -1,4 +1,4 @@
-//! Empties the lists that nothing reads, in a plan that the coordinator runs as it is.
+//! Empties the lists and texts that nothing reads, in a plan that the coordinator runs as it is.
 //!
 //! An `unnest` repeats every column for each item, so a list beside its own items takes the square of its
 //! size. Lowering drops such columns from the plans that workers run.
@@ -38,8 +38,9 @@ fn emptied(plan: LogicalPlan, mut read: HashSet<Column>) -> Result<LogicalPlan> 
             let mut items = select.expr.clone();
             for ((item, name), field) in items.iter_mut().zip(&outputs).zip(select.schema.fields())
             {
-                if !read.contains(name) && item_type(field.data_type()).is_some() {
-                    *item = named(lit(ScalarValue::try_from(field.data_type())?), name);
+                let own = field.data_type();
+                if !read.contains(name) && (own.is_string() || item_type(own).is_some()) {
+                    *item = named(lit(ScalarValue::try_from(own)?), name);
                 }
             }
             let read = resolved(&items, &select.input);
