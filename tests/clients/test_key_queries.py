@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, cases, ours, referee, servers
 from tests.clients.test_keys import urls
 
@@ -111,6 +112,16 @@ def test_q141_an_array_beside_a_vector_keeps_its_bounds(agree, sql):
 )
 def test_q141_no_subscript_is_off_by_one_where_they_mix(agree, sql):
     agree(sql, or_refused=("0A000",))
+
+
+@pytest.mark.parametrize("empty", ["NULL::int2[]", "'{}'::int2[]"])
+def test_sql38_a_union_with_no_items_keeps_the_bounds(agree, empty):
+    agree(f"SELECT k[0] FROM (SELECT k FROM {BOTH} UNION ALL SELECT {empty}) u ORDER BY 1")
+
+
+@known_issue("a vector behind an empty array counts from 1", fails_with="AssertionError")
+def test_sql38_and_so_does_joining_it_to_an_empty_array(agree):
+    agree(f"SELECT ('{{}}'::int2[] || k)[1] FROM {BOTH}")
 
 
 def test_q141_a_key_has_the_name_that_it_was_given(agree):

@@ -41,12 +41,19 @@ pub fn print_vectors(query: LogicalPlan, wanted: impl Fn(usize) -> bool) -> Resu
 /// Gives each column of a union's two `sides` the mark that suits the lists of both.
 pub(super) fn with_common_marks(sides: [LogicalPlan; 2]) -> Result<[LogicalPlan; 2]> {
     let [left, right] = sides.each_ref().map(|it| it.schema().fields());
-    let new_mark = |(left, right): (&FieldRef, &FieldRef)| {
+    let is_empty = |side: &LogicalPlan, at: usize| match side {
+        LogicalPlan::Projection(select) => {
+            matches!(constant_text(&select.expr[at].clone().unalias()), Some(None | Some("{}")))
+        }
+        _ => false,
+    };
+    let new_mark = |(at, (left, right)): (usize, (&FieldRef, &FieldRef))| {
         item_type(left.data_type()).and(item_type(right.data_type()))?;
         let [left, right] = [left, right].map(|it| FromZero::of(it));
-        FromZero::common(left, right).filter(|_| left != right)
+        FromZero::common(left, right)
+            .filter(|_| left != right && !sides.iter().any(|it| is_empty(it, at)))
     };
-    let marks: Vec<_> = left.iter().zip(right).map(new_mark).collect();
+    let marks: Vec<_> = left.iter().zip(right).enumerate().map(new_mark).collect();
     if marks.iter().all(Option::is_none) {
         return Ok(sides);
     }
