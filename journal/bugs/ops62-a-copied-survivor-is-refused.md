@@ -11,7 +11,7 @@
 **Why the refusal stays.** A trial on a copy of one replica, beside the other, leaves the same bytes, and to take that loses data. Both histories are kept. With the given-up worker emptied, `RECOVER` brings every row back.
 The simulation meets it as `Stuck` at seed 5,202,448, where the two copied replicas are in one zone.
 
-**Cost.** To give up a trial's copy beside a backup takes a second `ACCEPT`.
+**Cost.** To give up a trial's copy beside a backup takes a second `ACCEPT`. One case of `test_ops41_…` now expects that.
 
 **Tests.** `test_ops62_…` in `tests/bugs/test_doubtful_recoveries.py`, of which the recovery beside the given-up worker is expected to fail.
 That once passed, since it had copied the folder within the 20 ms in which a copy looks like its original. The tests of copies now wait for longer.

@@ -6,7 +6,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness.cluster import Cluster, Node
+from harness.cluster import Cluster, Node, wait_until
 from tests.bugs import known_issue, on_each_catalog
 from tests.bugs.test_catalog import kill_all, state_of
 from tests.bugs.test_histories import AHEAD, add_worker, await_state, copy_of, start_with
@@ -17,6 +17,7 @@ from tests.bugs.test_recovery import (
     await_workers,
     back_up,
     lose_catalog,
+    records,
     replace_catalog,
     started,
 )
@@ -62,6 +63,41 @@ def test_ops62_a_copied_survivor_recovers_a_backup_beside_the_given_up_worker(tm
     with started(tmp_path, workers=2) as cluster:
         restore_beside_a_copied_survivor(cluster, tmp_path)
         run(cluster, RECOVER)
+
+
+def test_ops69_an_acceptance_does_not_at_once_give_up_what_several_workers_have(tmp_path):
+    with started(tmp_path, workers=2) as cluster:
+        survivor, given_up = cluster.workers
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        await_replicas(cluster, cluster.workers)
+        backup = back_up(cluster)
+        given_up.kill()
+        await_workers(cluster, 1)
+        run(cluster, ACCEPT)
+        new = [add_worker(cluster, name, tmp_path / name) for name in ("new-0", "new-1")]
+        await_replicas(cluster, [survivor, *new])
+        run(cluster, "INSERT INTO t VALUES (2)")
+        cluster.restart(survivor, empty_disk=True)
+        wait_until(lambda: records(survivor), "it to be filled")
+        for worker in new:
+            worker.kill()
+        replace_catalog(cluster, backup)
+        start_with(cluster, [survivor, given_up, *new])
+        await_state(cluster, [survivor, *new], AHEAD)
+        assert "have parted" in str(error_of(cluster, RECOVER))
+        assert "Nothing has been given up" in str(error_of(cluster, ACCEPT))
+
+
+def test_ops70_a_recovery_that_misses_the_worker_erases_no_doubt(tmp_path):
+    with started(tmp_path, workers=2) as cluster:
+        restore_beside_a_copied_survivor(cluster, tmp_path)
+        assert state_of(cluster, RECOVER) == "55000"
+        (survivor := cluster.workers[0]).kill()
+        await_workers(cluster, 1)
+        assert state_of(cluster, RECOVER) == "55000"
+        cluster.restart(survivor)
+        await_state(cluster, [survivor], AHEAD)
+        assert "Nothing has been given up" in str(error_of(cluster, ACCEPT))
 
 
 @on_each_catalog

@@ -121,7 +121,6 @@ impl Storage {
             }
         }
         let all = found.iter().map(|it| &it.history).collect_vec();
-        // A recovery that succeeds comes here once more, and finds none.
         let reading = self.blocking(|it| {
             let catalog = &it.0.catalog;
             Ok((catalog.origin()?, catalog.manifests()?, catalog.is_tentative()?))
@@ -135,14 +134,16 @@ impl Storage {
                 Witness::Moved { last, .. } => other.is_followed(&own, Some(last)),
                 _ => false,
             };
-            match origin != Origin::Same && own.set.workers().any(has_moved_on) {
+            let holders = heads.iter().filter(|it| other.is_followed(&own, Some(it.0))).count();
+            match origin != Origin::Same && (holders > 1 || own.set.workers().any(has_moved_on)) {
                 true => Doubt::OfAReplica,
                 false => Doubt::OfStrangers,
             }
         };
         let doubt = all.iter().filter(|it| it.covers(&own)).map(doubt_of).max();
         let doubt = doubt.or(is_tentative.then_some(Doubt::OfStrangers));
-        self.blocking(move |it| it.0.catalog.note_doubt(doubt)).await?;
+        // A worker that had raised it may be away now, so only a step lowers it.
+        self.blocking(move |it| it.0.catalog.note_doubt(doubt.max(it.0.catalog.doubt()?))).await?;
         let held = |worker: &str| self.0.disk_registry.borrow().last_commit_of(worker);
         let holders = |at: usize| {
             let is_its = |head| all[at].is_followed(&own, Some(head));
@@ -171,6 +172,8 @@ impl Storage {
             recovering.await.map_err(|it| it.with_detail(format!("It is on {workers}.")))?;
         if has_changed {
             tracing::warn!(workers, "the catalog has been recovered");
+            let doubt = (is_tentative || standing.is_tentative).then_some(Doubt::OfStrangers);
+            self.blocking(move |it| it.0.catalog.note_doubt(doubt)).await?;
         }
         Ok(has_changed)
     }
