@@ -23,7 +23,7 @@ from tests.bugs.test_recovery import (
 )
 from tests.bugs.test_storage import error_of, run
 from tests.bugs.test_trials import await_one_commit, copy_folder
-from tests.test_catalog_quorum import SOON, await_replicas, rename
+from tests.test_catalog_quorum import SOON, await_replicas, rename, replicas
 
 
 def restore_beside_a_copied_survivor(cluster: Cluster, folder: Path) -> Path:
@@ -125,7 +125,9 @@ def test_ops63_a_refused_recovery_is_remembered_by_every_coordinator(tmp_path, c
             connection.execute(ACCEPT)
 
 
-def go_on_under_other_names(cluster: Cluster, folder: Path, how: str) -> tuple[Path, list[Node]]:
+def go_on_under_other_names(
+    cluster: Cluster, folder: Path, how: str, keep_ids: bool = True
+) -> tuple[Path, list[Node]]:
     """Returns a backup, and the stopped workers of its trial. The first lacks the last commit."""
     run(cluster, "CREATE TABLE t WITH (copies = 3) AS SELECT 1 AS n")
     await_replicas(cluster, cluster.workers)
@@ -136,7 +138,7 @@ def go_on_under_other_names(cluster: Cluster, folder: Path, how: str) -> tuple[P
     trial = copy_of(backup, folder, workers=3)
     for worker in cluster.workers:
         copy_folder(worker.dir, trial.folder / worker.name)
-        if how == RECOVER:
+        if not keep_ids:
             (trial.folder / worker.name / "tables/disk").unlink()
     with trial:
         run(trial, how)
@@ -166,7 +168,7 @@ def test_ops64_a_replica_speaks_before_a_copy_that_has_taken_its_disk_id(tmp_pat
 
 def test_ops65_a_recovery_stays_tentative_through_its_steps(tmp_path):
     with started(tmp_path, workers=3) as cluster:
-        backup, tried = go_on_under_other_names(cluster, tmp_path / "trial", RECOVER)
+        backup, tried = go_on_under_other_names(cluster, tmp_path / "trial", RECOVER, False)
         replace_catalog(cluster, backup)
         start_with(cluster, cluster.workers[:1], empty_disk=False)
         for worker in tried[:2]:
@@ -176,3 +178,14 @@ def test_ops65_a_recovery_stays_tentative_through_its_steps(tmp_path):
             cluster.restart(worker)
         await_workers(cluster, 5)
         assert "may be a backup's trial" in str(error_of(cluster, ACCEPT))
+
+
+@known_issue("renamed copies look like replicas that have moved", fails_with="took the rehearsal")
+def test_ops72_a_standby_takes_no_rehearsal_from_copies_under_other_names(tmp_path):
+    with started(tmp_path, workers=3, catalog="postgres") as cluster:
+        _, tried = go_on_under_other_names(cluster, tmp_path / "trial", RECOVER)
+        cluster.postgres.fail_over()
+        start_with(cluster, [])
+        await_state(cluster, [add_worker(cluster, it.name, it.dir) for it in tried[1:]], AHEAD)
+        state_of(cluster, SOON + RECOVER)
+        assert replicas(cluster) == [it.name for it in cluster.workers], "it took the rehearsal"

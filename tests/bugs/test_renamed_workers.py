@@ -182,3 +182,18 @@ def test_ops67_workers_that_are_renumbered_keep_their_places(tmp_path):
         start_with(cluster, cluster.workers, empty_disk=False)
         run(cluster, SOON + "INSERT INTO t VALUES (2)")
         assert run(cluster, NUMBERS) == [(1,), (2,)]
+
+
+@known_issue("the first disk is listed under the second's name", fails_with="57014")
+def test_ops71_so_do_those_that_start_in_turn(tmp_path):
+    with started(tmp_path, workers=2) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        await_replicas(cluster, cluster.workers)
+        for worker in cluster.workers:
+            worker.kill()
+        await_workers(cluster, 0)
+        for number, worker in enumerate(cluster.workers, 1):
+            rename(worker, f"worker-{number}")
+            cluster.restart(worker)
+            await_state(cluster, [worker], "active")
+        run(cluster, SOON + "INSERT INTO t VALUES (2)")
