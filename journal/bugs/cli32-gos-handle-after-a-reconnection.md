@@ -27,12 +27,15 @@ A third was found beside them: a handle from an earlier release had no origin, a
 **Why no answer is right for all.** `stmt.Exec` after a rollback that never arrived and `tx.Stmt(stmt).Exec` before a rollback are the same call after the same calls. The first must run, and the second must not.
 Nor can the server make `database/sql` prepare again, since the driver never reports a bad connection.
 
-**Fix.** One rule for every doubt: the connection's old handles are refused for 10 s from the first refusal, which outlasts a loop of retries. Then they run, and the catalog records that no block that was open can be called rolled back: its end gets 08007.
+**Fix.** Where the block may be another client's, the connection's old handles are refused for 10 s from the first refusal, which outlasts a loop of retries. Then they run, and the catalog records that no block that was open can be called rolled back: its end gets 08007.
 A working program does not meet the rest, since a write by `tx.Stmt` gets 25001 without any fault.
+
+**What failed.** That limit first held for a block that is known to be the client's too, which mended the second program. An independent test then kept a rolled-back row with one cut and a retry after 11 s.
+That is worse than a refusal, so such a handle is again refused until its client ends or begins a transaction. The second program stays open.
 
 **Cost.** After a reconnection, old handles get needless 25P02s for 10 s if a younger connection of the user has a block open, or if the catalog may have lost a record.
 After a failed `Rollback` the driver itself goes on naming the lost transaction in new statements, which get 25P02 until that connection's next `Begin`, as they always did.
 
 The independent test's random runs of the real driver, with cuts, lost replies and changes of coordinator, then kept no rolled-back row in 294. Before, 26 of 724 had, some of them under kills too.
 
-**Tests.** Also `test_cli32_…` in `tests/bugs/test_flight_transactions.py`. The one that tries for over 10 s is expected to fail.
+**Tests.** Also `test_cli32_…` in `tests/bugs/test_flight_transactions.py`. Those that try for over 10 s and that go on after a lost rollback are expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** One needless 25P02 if another client's lost block is rolled back meanwhile.
 
-**Test.** `test_cli42_…` in `tests/bugs/test_flight_transactions.py`. **Second try.** None yet.
+**Test.** `test_cli42_…` in `tests/bugs/test_flight_transactions.py`. **Second try.** It found [cli46](cli46-refusals-beside-others-rollbacks.md).

@@ -1,6 +1,7 @@
 """A driver that has reconnected writes in the transaction that it means, and learns its end."""
 
 import threading
+import time
 from types import SimpleNamespace
 
 import adbc_driver_flightsql.dbapi as adbc
@@ -70,12 +71,11 @@ def test_cli42_a_late_write_does_not_run_once_its_transaction_is_rolled_back(db,
     assert keys(db) == [1, 2]
 
 
-def after_a_lost_transaction(proxy: Proxy, is_linked: bool) -> tuple[SqlClient, bytes, bytes]:
+def after_a_lost_transaction(proxy: Proxy) -> tuple[SqlClient, bytes, bytes]:
     """A client whose handle has run again, with that and the transaction, whose end is unsent."""
     client = go(proxy)
     write = client.prepare(insert(2))
-    if not is_linked:
-        proxy.cut()
+    proxy.cut()
     transaction = client.begin()
     proxy.cut()
     assert told(client.execute, write) == "25P02"
@@ -83,9 +83,8 @@ def after_a_lost_transaction(proxy: Proxy, is_linked: bool) -> tuple[SqlClient, 
     return client, write, transaction
 
 
-@pytest.mark.parametrize("is_linked", [False, True])
-def test_cli32_a_rollback_that_never_arrives_stops_no_handle_for_good(db, proxy, is_linked):
-    client, write, transaction = after_a_lost_transaction(proxy, is_linked)
+def test_cli32_a_block_that_may_be_anothers_stops_no_handle_for_good(db, proxy):
+    client, write, transaction = after_a_lost_transaction(proxy)
     proxy.cut()
     client.execute(write)
     assert (told(client.end, transaction, False), keys(db)) == ("08007", [1, 2, 2])
@@ -96,9 +95,50 @@ def test_cli32_a_rollback_that_never_arrives_stops_no_handle_for_good(db, proxy,
 
 @known_issue("a retry that outlasts the refusals commits by itself", fails_with=r"\[1, 2\] ==")
 def test_cli32_a_handle_that_is_tried_for_long_stays_in_its_lost_transaction(db, proxy):
-    client, _, transaction = after_a_lost_transaction(proxy, is_linked=True)
+    client, _, transaction = after_a_lost_transaction(proxy)
     told(client.end, transaction, False)
     assert keys(db) == [1]
+
+
+def test_cli32_a_handle_whose_own_block_is_lost_is_refused_until_the_next(db, proxy):
+    client = go(proxy)
+    write = client.prepare(insert(2))
+    client.begin()
+    proxy.cut()
+    for pause in 11, 0:
+        assert told(client.execute, write) == "25P02"
+        time.sleep(pause)
+    client.end(client.begin(), commit=False)
+    client.execute(write)
+    assert keys(db) == [1, 2]
+
+
+@known_issue("a rollback that never arrived stops the handles", fails_with="25P02")
+def test_cli32_a_handle_runs_after_a_rollback_that_never_arrived(db, proxy):
+    client = go(proxy)
+    write = client.prepare(insert(2))
+    client.begin()
+    proxy.cut()
+    client.execute(write)
+
+
+def test_cli46_others_lost_blocks_prolong_no_refusal(db, proxy):
+    client, other = go(proxy), go(proxy)
+    write = client.prepare(insert(2))
+    other.begin()
+    proxy.cut()
+
+    def runs_after_anothers_rollback() -> bool:
+        go(proxy).end(other.begin(), commit=False)
+        other.client = go(proxy).client
+        return told(client.execute, write) is None
+
+    assert told(client.execute, write) == "25P02"
+    for _ in range(40):
+        if runs_after_anothers_rollback():
+            break
+        time.sleep(0.4)
+    assert keys(db) == [1, 2]
 
 
 def test_cli32_transactions_that_have_ended_cost_none(db, proxy):

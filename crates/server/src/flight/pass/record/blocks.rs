@@ -13,8 +13,8 @@ use crate::flight::pass::{EndRequest, Ending, HandleOrigin, Mode};
 
 /// A handle waits this long for the end of blocks that may be other clients'.
 const OTHERS_BLOCKS_TIMEOUT: Duration = Duration::from_secs(2);
-/// Go's handles are refused for this long, so that no retry within a lost block commits by itself.
-/// A client whose rollback never arrived sends the same calls, and must not be stopped for good.
+/// A handle that may be of a lost block's client is refused for this long, so that no retry within
+/// that block commits by itself. The block may also be a crashed program's, which must not stop others for good.
 const REFUSAL_TIME: Duration = Duration::from_secs(10);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 const MOST_EARLIER_SESSIONS: usize = 16;
@@ -140,17 +140,20 @@ impl Record {
         }
         let (row, deadline) = (self.row(has_pass), Instant::now() + OTHERS_BLOCKS_TIMEOUT);
         let may_wait = !is_known && state.first_refusal.is_none();
+        let mut is_early =
+            || state.first_refusal.get_or_insert_with(Instant::now).elapsed() < REFUSAL_TIME;
         let first = &mut state.first_blocks;
         let had_doubt = first.judge(handle, first.begun) != HasBlock::No;
         let (is_doubted, continuity) = loop {
             let found = self.read(row).await?;
             let blocks = Register::read(&found.text.unwrap_or_default()).open_blocks;
             // Its client may have left this connection, and rolled the block back on the next.
-            if had_doubt && !is_known && first.given_up != blocks.given_up {
+            if had_doubt && !is_known && first.given_up != blocks.given_up && is_early() {
                 first.given_up = blocks.given_up;
                 return Ok(true);
             }
             match blocks.judge(handle, first.begun) {
+                HasBlock::Yes if !is_known => return Ok(true),
                 HasBlock::Perhaps if may_wait && Instant::now() < deadline => {
                     sleep(BETWEEN_LOOKS).await;
                 }
@@ -161,8 +164,7 @@ impl Record {
             }
         };
         let is_guess = is_doubted && !is_known;
-        if is_guess && state.first_refusal.get_or_insert_with(Instant::now).elapsed() < REFUSAL_TIME
-        {
+        if is_guess && is_early() {
             return Ok(true);
         }
         if is_doubted || state.open_block.is_some() {
