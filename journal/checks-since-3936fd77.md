@@ -124,6 +124,30 @@ On `3936fd77`, faults caused 1,983 errors in 114,467 statements under 1,018 faul
 | A page that was lost with its worker and its coordinator | 5 |
 | rec39 | 2 |
 
+## The last checks of SQL
+
+The reproductions that the independent tests of SQL and of rights had first written, 55 with their controls, passed on `6d9dcc61`.
+
+The statements' fuzzer drew 72,000 new statements, from seeds 9000001 and 9100001 in blocks, on a release build with the dialect of `6d9dcc61`. The time did not suffice for 100,000.
+The fixes of run24, run25, sql38 and sql39 came later. With the first three, 1,000 more from seed 9500001 found nothing.
+
+| Statements | Verdict |
+|---|---|
+| 61,867 | The same rows, names and types |
+| 10,095 | Invalid in PostgreSQL |
+| 0 | Other rows or columns |
+| 35 | 54001, too complex. No earlier build was asked. |
+| 2 | Accepted where PostgreSQL refuses: `->>` of a text, which the dialect allows |
+| 1 | Seed 9021351: 22025 for an `ESCAPE` of several characters. PostgreSQL does not look at it, since each text is NULL. |
+
+Three old tests changed with the fixes of c47, sec17 and n8, and a second reader found none weaker.
+
+| Test | Change |
+|---|---|
+| `tests/sql/select.sql`, a series too long to be made | Its six billion items are now counted, until the time limit. It expects the same 53200 of a series whose parts are too many. |
+| n13's log | One line for a table and its view became two, with the same facts. |
+| The expressions' fuzzer | It excuses less: Julian days, and the zeros of `greatest`, `least` and `nullif`. |
+
 ## A second reading of the changed tests
 
 The reader had written none of these changes.
