@@ -8,8 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import flight, paths
-from harness.cluster import Cluster
-from tests.bugs import known_issue
+from harness.cluster import Cluster, wait_until
 from tests.bugs.test_sql import agree, ours, referee, servers
 from tests.test_postgres import Wire
 
@@ -84,13 +83,26 @@ def test_cli37_a_files_text_with_a_nul_is_neither_stored_nor_sent_to_be_cut(tmp_
             assert cursor.fetchall() == [(texts[0],)]
 
 
-@known_issue("cli47: a NUL in a definition fails the catalog's tables", fails_with="22021")
 def test_cli47_a_nul_in_a_columns_name_keeps_nobody_from_listing_columns(tmp_path):
     pq.write_table(pa.table({"i\0d": [1]}), tmp_path / "f.parquet")
     with Cluster(tmp_path / "cluster", [tmp_path], 2, 1, "256MiB") as cluster:
         db = cluster.connect()
         db.execute(f"CREATE EXTERNAL TABLE f STORED AS PARQUET LOCATION '{tmp_path}/f.parquet'")
-        assert db.execute("SELECT column_name FROM information_schema.columns").fetchall()
+        flight.SqlClient(cluster.addresses["flight"]).run(
+            "CREATE TABLE d (b text DEFAULT 'a\0b'); SELECT 1"
+        )
+        columns = "SELECT * FROM information_schema.columns WHERE table_name IN ('d', 'f')"
+        listed = str(db.execute(columns).fetchall())
+        assert "i\ufffdd" in listed and "a\ufffdb" in listed
+
+
+def test_cli47_nor_does_a_constant_from_reading_the_profiles(cluster):
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE cli47 AS SELECT 'a' AS t")
+        sql = "SELECT count(*) FROM cli47 WHERE upper(t) <> 'a\0b'"
+        flight.SqlClient(cluster.addresses["flight"]).run(sql)
+        steps = "SELECT step FROM system.query_steps"
+        wait_until(lambda: "a\ufffdb" in str(db.execute(steps).fetchall()), "the profile")
 
 
 def test_gap5_postgresql_loads_all_of_the_shells_csv(cluster, referee):

@@ -1,9 +1,13 @@
 //! PostgreSQL's text never holds a NUL, so its clients take one for the end of a value.
 
-use arrow::array::{Array, AsArray, RecordBatch, make_array};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringViewArray, make_array};
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, Schema};
+use arrow::error::ArrowError;
 use arrow::util::display::ArrayFormatter;
 use pivotwell_protocol::{Error, Result, SqlState};
+
+use crate::batch::change_deeply;
 
 /// Fails if a text in `batch` has a NUL, at any depth. `schema` names its columns.
 pub fn check_no_nul(batch: &RecordBatch, schema: &Schema) -> Result<()> {
@@ -13,6 +17,23 @@ pub fn check_no_nul(batch: &RecordBatch, schema: &Schema) -> Result<()> {
     Err(Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message)
         .with_detail(format!("A text in column \"{}\" has a NUL.", field.name()))
         .with_hint(r"Remove it with regexp_replace(value, '\x00', '', 'g')."))
+}
+
+/// Puts U+FFFD for each NUL, so that one user's odd name keeps nobody from reading a system table.
+pub fn without_nul(batch: RecordBatch) -> Result<RecordBatch, ArrowError> {
+    let marked = |values: ArrayRef| {
+        if !values.data_type().is_string() || !has_nul(&values) {
+            return Ok(values);
+        }
+        let texts = cast(&values, &DataType::Utf8View)?;
+        let texts = texts.as_string_view().iter().map(|it| Some(it?.replace('\0', "\u{fffd}")));
+        cast(&texts.collect::<StringViewArray>(), values.data_type())
+    };
+    if !batch.columns().iter().any(|values| has_nul(values)) {
+        return Ok(batch);
+    }
+    let columns = batch.columns().iter().map(|values| change_deeply(values, &marked));
+    RecordBatch::try_new(batch.schema(), columns.collect::<Result<_, _>>()?)
 }
 
 fn has_nul(values: &dyn Array) -> bool {

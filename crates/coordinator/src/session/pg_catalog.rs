@@ -30,6 +30,7 @@ use datafusion::common::TableReference;
 use datafusion::execution::{FunctionRegistry, SessionState};
 use pivotwell_dialect::{CATALOG, TABLE_OID, to_error};
 use pivotwell_protocol::{Error, Result};
+use pivotwell_runtime::nul_bytes::without_nul;
 
 pub use self::functions::{SET_CONFIG, acts};
 pub use self::rewrite::{Named, fold_settings, rewrite};
@@ -79,7 +80,7 @@ pub async fn provide(
     }
     let schema = MemorySchemaProvider::new();
     for name in named.tables {
-        let mut rows = tables::read(&name, &snapshot)?;
+        let mut rows = without_nul(tables::read(&name, &snapshot)?).map_err(Error::internal)?;
         let oid = snapshot.relation(&format!("{PG_CATALOG}.{name}"));
         rows.schema_metadata_mut().extend(oid.map(|it| (TABLE_OID.into(), it.to_string())));
         let table = MemTable::try_new(rows.schema(), vec![vec![rows]]).map_err(to_error)?;

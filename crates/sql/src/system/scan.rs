@@ -17,6 +17,7 @@ use pivotwell_catalog::QueryFilter;
 use pivotwell_catalog::encoding::SentSchema;
 use pivotwell_dialect::{raise, to_error};
 use pivotwell_protocol::{Error, Identity, Result};
+use pivotwell_runtime::nul_bytes::without_nul;
 
 use super::{ProfilePart, SYSTEM, SystemTable, filter};
 use crate::tables::Tables;
@@ -121,7 +122,7 @@ impl PartitionStream for Scan {
             let Some(scan) = scan else { return Ok::<_, DataFusionError>(None) };
             let page = scan.page().await.map_err(raise)?;
             let rest = scan.after(&page);
-            Ok(Some((stream::iter(page.into_iter().map(Ok)), rest)))
+            Ok(Some((stream::iter(page.into_iter().map(|rows| Ok(without_nul(rows)?))), rest)))
         });
         Box::pin(RecordBatchStreamAdapter::new(self.table.schema.clone(), pages.try_flatten()))
     }
