@@ -1,4 +1,4 @@
-# cli35: Arrow's JDBC driver reads times hours off, on a JVM outside UTC
+# cli35: Arrow's JDBC driver reads times hours off, on a JVM outside UTC (open for a URL without a zone)
 
 **Found by** an independent test of the clients.
 
@@ -13,7 +13,7 @@ But `getTimestamp` of a NULL text throws, so every program that reads such a col
 So an answer that is right for one is wrong for the other, and only a refusal is safe for both.
 
 **Fix.** The URL's `timezone`, which is also the driver's own calendar, is taken for the JVM's zone. The session's zone is not, since `SET` can make it any other.
-Without one, a query that returns a time gets 0A000. With one, each page is converted as it is sent:
+Each page is converted as it is sent:
 
 | Column | Sent as |
 |---|---|
@@ -25,7 +25,10 @@ The `FlightInfo` keeps the query's types, so the driver still reports `TIMESTAMP
 
 **What failed.** With two coordinators, version 18 read every row unconverted: it fetches from a location on a new connection, without the cookie that tells it from other clients. It is now given no locations for such an answer.
 
-**Cost.** A program on a UTC JVM, which was right, must add `timezone=UTC`. Outside UTC, pages with times are decoded and encoded once more, and a `LocalDateTime` in a skipped hour moves as a `Timestamp` does.
+**Taken out.** At first a URL without a zone got 0A000 for any time. That broke every program on a UTC JVM, which had been right and had followed the docs, and other Java clients too (cli43).
+The docs have always asked for the zone outside UTC, so such a URL is served as before, and only an offset is refused. A JVM elsewhere that leaves the zone out still reads shifted times, and its test is expected to fail.
+
+**Cost.** Outside UTC, pages with times are decoded and encoded once more, and a `LocalDateTime` in a skipped hour moves as a `Timestamp` does.
 A URL that names another zone than the JVM's still shifts values, as the driver then does to dates too.
 
 **Tests.** `test_cli35_…` in `tests/bugs/test_arrow_java.py`, with both versions in three zones. **Second try.** It found [cli43](cli43-java-clients-with-cookies-and-times.md) and [cli44](cli44-an-instant-in-a-repeated-hour.md).

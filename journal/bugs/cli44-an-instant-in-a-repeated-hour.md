@@ -3,7 +3,7 @@
 **Found by** an independent test of the fix of cli35.
 
 **How it shows.** In Berlin, 00:30Z and 01:30Z of 2024-10-27 are both 02:30. `getTimestamp` gives the later for both, and `getObject(i, Instant.class)` the earlier.
-It was so before wherever the session had the JVM's zone. A program that read `Instant`s from a column in UTC was right, and now needs `timezone=UTC` in its URL to stay so.
+It was so before wherever the session had the JVM's zone. A program that read `Instant`s from a column in UTC is right unless its URL names another zone.
 
 **Cause.** The driver's getters pass through a `LocalDateTime`.
 

@@ -333,12 +333,29 @@ def test_cli35_times_are_read_as_themselves_in_the_zone_of_the_url(jdbc, zone):
 
 
 @each_jdbc
-@pytest.mark.parametrize("more", ["", "&timezone=GMT-2"], ids=["no zone", "an offset"])
-def test_cli35_no_time_is_sent_to_a_jvm_whose_zone_is_unknown(jdbc, db, more):
+@pytest.mark.parametrize(
+    "zone",
+    [
+        "UTC",
+        pytest.param(
+            "Europe/Berlin",
+            marks=known_issue("the driver shifts a timestamp", fails_with="AssertionError.*10:20"),
+        ),
+    ],
+)
+def test_cli35_a_timestamp_is_read_as_itself_by_a_url_without_a_zone(jdbc, zone):
+    body = """var rows = c.createStatement().executeQuery("SELECT timestamp '2024-07-01 12:20'");
+        rows.next();
+        System.out.println(rows.getTimestamp(1));"""
+    assert jdbc(body, "", zone) == ["2024-07-01 12:20:00.0"]
+
+
+@each_jdbc
+def test_cli35_no_time_is_sent_for_a_zone_that_java_reads_otherwise(jdbc, db):
     values = ["localtimestamp", "now()", "localtime", "current_date", "now()::text"]
     texts = [f"SELECT {it} FROM t" for it in values]
     steps = [f'attempt(() -> c.createStatement().executeQuery("{it}").next());' for it in texts]
-    *refusals, date, text = jdbc("".join(steps), more, "Europe/Berlin")
+    *refusals, date, text = jdbc("".join(steps), "&timezone=GMT-2", "Europe/Berlin")
     assert ["0A000" in it and "timezone=" in it for it in refusals] == [True] * 3
     assert (date, text) == ("ok", "ok")
 
@@ -377,7 +394,6 @@ def test_cli43_a_client_with_cookies_gets_the_types_of_an_unprepared_query(java)
     assert java(maven.class_path(ADBC), body, ARROW_IMPORTS) == TIMES
 
 
-@known_issue("a client with cookies is taken for the JDBC driver", fails_with="0A000")
 def test_cli43_a_client_with_cookies_reads_times_by_a_prepared_query(java):
     body = f"""var options = new HashMap<String, Object>();
         AdbcDriver.PARAM_URI.set(options, "grpc+tcp://" + arguments[0]);

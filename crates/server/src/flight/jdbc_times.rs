@@ -1,6 +1,6 @@
 //! Times in answers to Arrow's JDBC driver, whose getters are right only for a column in its JVM's zone.
 //!
-//! No header names that zone unless the URL does, so until then the driver is refused times. The
+//! No header names that zone unless the URL does. Without one, times are sent as they are. The
 //! forms here are only those of the stream. A `FlightInfo` keeps the query's own types, which the driver
 //! reports to its program.
 
@@ -102,7 +102,7 @@ impl JvmZone {
     }
 }
 
-/// For a driver that has no [`JvmZone`].
+/// For a driver whose URL names a zone that is no [`JvmZone`].
 pub fn refuse_times(columns: &Schema) -> Result<()> {
     use DataType::{Time32, Time64, Timestamp};
     let is_time = |it: &&FieldRef| matches!(it.data_type(), Timestamp(..) | Time32(_) | Time64(_));
@@ -112,9 +112,6 @@ pub fn refuse_times(columns: &Schema) -> Result<()> {
         column.name()
     );
     Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-        .with_detail(
-            "Outside UTC it would shift them by hours, and it does not say where it is. \
-             Other Java clients that return cookies can look like it.",
-        )
-        .with_hint("Add that zone to the URL, as in timezone=UTC or timezone=Europe/Berlin."))
+        .with_detail("Java reads the zone that it names otherwise, and would shift them by hours.")
+        .with_hint("Spell it as Java does, as in timezone=UTC or timezone=Europe/Berlin."))
 }

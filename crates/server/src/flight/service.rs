@@ -42,6 +42,8 @@ pub struct Service {
     pub client: Client,
     /// Only Arrow's JDBC driver has one.
     pub jvm_zone: Option<JvmZone>,
+    /// A driver whose URL names no zone is on UTC.
+    pub names_a_zone: bool,
     pub notes: Arc<Notes>,
     /// Its connection's.
     pub reads: Arc<Semaphore>,
@@ -142,7 +144,7 @@ impl Service {
         let is_jdbc = !is_unlike_jdbc && self.client.is_jdbc();
         call.restrictions.needs_zone =
             is_jdbc && prepared.own_types().any(|it| it == OwnType::Instant);
-        call.restrictions.misreads_times = is_jdbc && self.jvm_zone.is_none();
+        call.restrictions.misreads_times = is_jdbc && self.names_a_zone && self.jvm_zone.is_none();
         if matches!(scope, Scope::Unnamed) && !is_unprepared && self.client.may_omit_transaction() {
             (call.scope, call.restrictions.may_be_beside_block) = (Scope::Open, true);
         }

@@ -99,6 +99,7 @@ impl Visit {
             reads: self.reads.clone(),
             client,
             jvm_zone: client.is_jdbc().then(|| JvmZone::of(request.headers())).flatten(),
+            names_a_zone: request.headers().contains_key("timezone"),
             peer: self.peer,
             reached_as,
             server: self.server.clone(),
