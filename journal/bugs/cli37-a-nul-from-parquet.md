@@ -18,3 +18,5 @@ A merge of small files is not checked, since it must go on for what earlier vers
 A write's plan has one more field between nodes.
 
 **Second try.** It found [cli47](cli47-a-nul-in-the-catalog.md).
+
+**The exports' fuzzer** read a text with a NUL over the PostgreSQL port, and stored it. It now compares such a text with the NUL spelt out, and demands that the load is refused and stores nothing.

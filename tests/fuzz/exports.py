@@ -78,6 +78,7 @@ WRITTEN = {
 
 #: One more is `infinity` to DuckDB.
 _LONG = 2**63 - 2
+_WITH_NUL = pa.array(["a\0b"])
 #: Types that only other programs' files have.
 IN_FILES = [
     pa.array([-128, 127], pa.int8()),
@@ -102,7 +103,7 @@ IN_FILES = [
     pa.array([b"\xff" * 16], pa.binary(16)),
     pa.array(_TEXTS, pa.large_string()),
     pa.array(_TEXTS).dictionary_encode(),
-    pa.array(["a\0b"]),
+    _WITH_NUL,
 ]
 
 #: What the documents say is refused.
@@ -135,9 +136,13 @@ class Case:
     is_portable: bool = False
     #: What is compared of it. A struct's own text depends on how its fields are kept.
     shown: str = "v"
+    #: A text with one is neither stored, nor sent to a PostgreSQL client.
+    has_nul: bool = False
 
     def texts(self, db: psycopg.Connection, query: str) -> list[bytes | None]:
-        result = db.execute(f"SELECT {self.shown} FROM ({query}) AS it ORDER BY id").pgresult
+        marked = rf"regexp_replace(({self.shown})::text, '\x00', '<NUL>', 'g')"
+        shown = marked if self.has_nul else self.shown
+        result = db.execute(f"SELECT {shown} FROM ({query}) AS it ORDER BY id").pgresult
         texts = [result.get_value(row, 0) for row in range(result.ntuples)]
         # A column of Parquet has one scale, and a plain `numeric` one for each value.
         if self.name.split()[0] == "numeric":
@@ -152,18 +157,19 @@ def cases(db: psycopg.Connection, folder: Path) -> Iterator[Case]:
         values = f"(VALUES {', '.join(rows)}, (-1, NULL::{kind})) AS given (id, v)"
         plain.append(Case(kind, f"SELECT id, v FROM {values}", kind, is_portable=True))
     for at, values in enumerate(IN_FILES):
+        has_nul = values is _WITH_NUL
         values = values.take(pa.array([*range(len(values)), None]))
         ids = pa.array(range(len(values)), pa.int32())
         pq.write_table(pa.table({"id": ids, "v": values}), path := folder / f"in_{at}.parquet")
         db.execute(f"CREATE OR REPLACE EXTERNAL TABLE in_{at} STORED AS PARQUET LOCATION '{path}'")
-        plain.append(Case(f"Arrow's {values.type}", f"SELECT id, v FROM in_{at}"))
+        plain.append(Case(f"Arrow's {values.type}", f"SELECT id, v FROM in_{at}", has_nul=has_nul))
     for case in plain:
         yield case
         for shape, (nested, shown) in _SHAPES.items():
             query = f"SELECT id, CASE WHEN id <> 1 THEN {nested} END AS v FROM ({case.query}) AS it"
             kind = f"{case.kind}[]" if case.kind and shape == "array" else None
             kind = None if "char" in case.name else kind
-            yield Case(f"{case.name} in {shape}", query, kind, bool(kind), shown)
+            yield Case(f"{case.name} in {shape}", query, kind, bool(kind), shown, case.has_nul)
 
 
 class Trips:
@@ -207,8 +213,15 @@ class Trips:
             except psycopg.errors.FeatureNotSupported:
                 outcome[0] = "no stored table has the type"
             else:
-                db.execute(f"COPY back FROM '{target}' ({options})")
-                _compare(case.texts(db, "SELECT * FROM back"), expected)
+                try:
+                    db.execute(f"COPY back FROM '{target}' ({options})")
+                except psycopg.errors.CharacterNotInRepertoire as error:
+                    assert case.has_nul, error
+                    outcome[0], loaded = "refused", []
+                else:
+                    assert not case.has_nul, "a NUL was stored"
+                    loaded = expected
+                _compare(case.texts(db, "SELECT * FROM back"), loaded)
         if form == "csv":
             if case.kind and options == "FORMAT csv, HEADER":
                 with self._step(case, "from csv, in place"):
