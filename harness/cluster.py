@@ -111,6 +111,19 @@ class Node:
     def pause(self) -> None:
         self._signal(signal.SIGSTOP)
 
+    def pause_fully(self) -> None:
+        """Returns once every thread has stopped, which takes a while on a busy machine."""
+
+        def has_stopped() -> bool:
+            stats = Path(f"/proc/{self.pid}/task").glob("*/stat")
+            try:
+                return all(it.read_text().rpartition(")")[2].split()[0] == "T" for it in stats)
+            except OSError:
+                return False
+
+        self.pause()
+        wait_until(has_stopped, f"{self.name} to stop")
+
     def resume(self) -> None:
         self._signal(signal.SIGCONT)
 

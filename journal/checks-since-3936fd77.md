@@ -17,6 +17,8 @@ All were on a machine with a load of three times its cores, or more.
 | `85c368e5` | The build | Two branches each changed one export. |
 | `5d995b25` | `test_ops54_a_disk_speaks_…` | [ops60](bugs/ops60-workers-renamed-right-after-a-recovery.md), a race in the product |
 | | `test_explain.py` | [sql37](bugs/sql37-a-constant-that-explain-cannot-write.md) |
+| `049e9064` | `test_a_sleeper_uses_nothing_…[False]` | Its scene. The sleeper's query came after the copy, and reserves new ids if its own are overtaken and a second old. It had then seen a lost commit, and rightly started again. A delay forced that. It now stops wholly before the copy is made. |
+| | `test_gap3_a_coordinator_that_is_cut_off_…` | Its partition leaked. `parted` knows packets by their socket's group, which a closed socket lacks, as two bare sockets showed. The new primary's record reached the cut-off worker 3.1 s late, when TCP sends for the fifth time, so `55000` was right. Killing the sender did not force that, but a wait of 4 s after the commit did, in 3 runs of 3. The test now uses `cut`, which marks connections, and passed all 3. |
 
 `366277be` passed, under a load of 50 to 230, and so did `f1659985`.
 

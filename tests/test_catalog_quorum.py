@@ -371,7 +371,7 @@ def test_a_failover_past_a_synchronous_standby_gives_no_old_answer(tmp_path):
         postgres.start()
         for node in cluster.coordinators:
             wait_until(lambda node=node: ask(cluster, node, "SELECT 1") == [(1,)], "the server")
-        other.pause()
+        other.pause_fully()
         run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2; CREATE VIEW w AS SELECT 3")
         writer.kill()
         postgres.fail_over()
@@ -403,16 +403,18 @@ def test_a_sleeper_uses_nothing_that_a_restore_in_place_took_back(tmp_path, has_
     ):
         awake, asleep = cluster.coordinators
         run(cluster, "CREATE VIEW v AS SELECT 1")
+        session = cluster.connect(asleep)
+        session.execute("SELECT * FROM v")
+        if not has_seen_it:
+            # The copy must have all that it has seen. Even a query may commit, to reserve ids.
+            asleep.pause_fully()
         listed = "SELECT tablename FROM pg_tables WHERE schemaname = 'public'"
         tables = [name for (name,) in database.execute(listed)]
         database.execute("CREATE SCHEMA old; SET session_replication_role = replica")
         with database.transaction():
             database.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
             database.execute(";".join(f"CREATE TABLE old.{it} AS TABLE {it}" for it in tables))
-        session = cluster.connect(asleep)
-        session.execute("SELECT * FROM v")
         if not has_seen_it:
-            asleep.pause()
             run(cluster, "CREATE OR REPLACE VIEW v AS SELECT 2")
         run(cluster, "CREATE TABLE lost AS SELECT 111 AS n")
         if has_seen_it:

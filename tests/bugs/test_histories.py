@@ -458,7 +458,8 @@ def test_gap3_a_coordinator_that_is_cut_off_with_the_old_primary_gives_no_answer
         await_state(cluster, cluster.workers, "active")
         run(cluster, "CREATE VIEW v AS SELECT 1")
         promote(cluster, new)
-        with network.parted([stays, one], [moves, *others]):
+        across = [(it, other) for it in (stays, one) for other in (moves, *others)]
+        with network.cut(across + [link[::-1] for link in across]):
             assert ask(cluster, moves, "CREATE OR REPLACE VIEW v AS SELECT 2") == []
             assert ask(cluster, stays, SOON + "SELECT * FROM pg_views") == "57014"
             assert ask(cluster, stays, "SELECT count(*) > 0 FROM system.workers") == [(True,)]

@@ -89,6 +89,8 @@ def parted(some: list[Node], others: list[Node]) -> Iterator[None]:
 
     A reply stops as soon as it needs an acknowledgement. This needs only `give_groups`, and tracks
     no connection: hundreds of workers can fill the kernel's table, which then drops packets too.
+    A socket that has been closed has no group, so what it has yet to send gets through. Use `cut`
+    where nothing may.
     """
     table, doom = f"parted_{os.urandom(4).hex()}", random.randrange(1, 2**31)
     marks = [
