@@ -14,4 +14,4 @@ A repetition must have the same program, and follow no savepoint, without which 
 
 **Cost.** A second export to the same file does not clear the first, so that transaction must run again.
 
-**Second try.** None yet.
+**Second try.** It found [sto17](sto17-a-repetition-erased-a-read.md), whose fix lets no repetition stand in.

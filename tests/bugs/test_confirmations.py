@@ -116,7 +116,6 @@ def test_sto14_a_drop_takes_no_row_that_an_earlier_query_missed(shared, before, 
     "before, change, after",
     [
         ("SELECT * FROM t", INSERT, "INSERT INTO t VALUES (5); DROP TABLE archive"),
-        ("SELECT * FROM t", INSERT, f"SELECT * FROM t; {DROP}"),
         (
             "SELECT * FROM t",
             INSERT,
@@ -161,6 +160,22 @@ def test_sto14_a_transaction_that_misses_no_row_commits(shared, before, change, 
 )
 def test_sto16_a_later_read_hides_no_missed_row(shared, before, change, after):
     assert end_around_a_change(shared, before, change, f"{after}; {DROP} CASCADE") == "40001"
+
+
+CURSOR = "DECLARE c CURSOR FOR SELECT * FROM t ORDER BY n"
+PART = "SELECT n FROM t WHERE n % 2 = (SELECT count(*) FROM archive)"
+
+
+@pytest.mark.parametrize(
+    "before, after",
+    [
+        (f"{CURSOR}; FETCH ALL c; CLOSE c", f"{CURSOR}; FETCH 1 c; CLOSE c"),
+        (PART, f"INSERT INTO archive VALUES (1); {PART}"),
+    ],
+    ids=["cursor", "parts"],
+)
+def test_sto17_nor_does_a_repetition_of_the_same_text(shared, before, after):
+    assert end_around_a_change(shared, before, INSERT, f"{after}; {DROP}") == "40001"
 
 
 def test_sto14_the_last_statement_of_a_pipeline_rests_on_its_queries(shared):

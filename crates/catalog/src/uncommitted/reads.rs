@@ -12,21 +12,18 @@ use crate::contents::{Contents, Edit, Meaning};
 use crate::manifests::has_rows_since;
 use crate::{Catalog, Table, Transaction};
 
-/// For one table. Beyond that, a query's next run no longer stands in for its last.
-const MOST_QUERIES: usize = 64;
-
 /// What a query does with the rows that it reads.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Reading {
     /// It tells of them in one short row, as a count does. Any later read stands in for it.
     Summary,
-    /// It may hand them out. Only a later query with the same fingerprint stands in for it.
-    Rows { fingerprint: Option<u64> },
+    /// It may hand them out. Nothing stands in for it, since even the same text can show other rows.
+    Rows,
 }
 
-/// By the table's name, those that nothing stands in for, oldest first.
+/// By the table's name, the read that counts.
 #[derive(Clone, Default)]
-pub struct QueryReads(BTreeMap<String, Vec<QueryRead>>);
+pub struct QueryReads(BTreeMap<String, QueryRead>);
 
 #[derive(Clone, Copy)]
 struct QueryRead {
@@ -38,14 +35,9 @@ struct QueryRead {
 
 impl QueryReads {
     fn note(&mut self, name: &str, read: QueryRead) {
-        let reads = self.0.entry(name.to_owned()).or_default();
-        let can_repeat = read.reading != Reading::Rows { fingerprint: None };
-        reads.retain(|it| {
-            it.reading != Reading::Summary && !(can_repeat && it.reading == read.reading)
-        });
-        match reads.get_mut(MOST_QUERIES - 1) {
-            Some(last) => last.reading = Reading::Rows { fingerprint: None },
-            None => reads.push(read),
+        let counted = self.0.entry(name.to_owned()).or_insert(read);
+        if counted.reading == Reading::Summary {
+            *counted = read;
         }
     }
 }
@@ -58,7 +50,7 @@ impl Uncommitted {
         before: &Contents,
         after: &Contents,
     ) -> Result<()> {
-        for (name, reads) in &self.query_reads.0 {
+        for (name, read) in &self.query_reads.0 {
             let Some(table) = before.tables.get(name) else { continue };
             if after.meaning(name) == Meaning::Table(table.id) || !table.definition.is_stored() {
                 continue;
@@ -67,9 +59,8 @@ impl Uncommitted {
             let is_read =
                 |it: &Edit| matches!(it, Edit::Read { table: it, .. } if it.id == table.id);
             let is_read_by_write = self.edits.iter().any(is_read);
-            let counts = |it: &&QueryRead| it.reading != Reading::Summary || !is_read_by_write;
-            if let Some(first) = reads.iter().find(counts)
-                && (first.table != table.id || has_rows_since(db, table.id, first.revision)?)
+            if (read.reading == Reading::Rows || !is_read_by_write)
+                && (read.table != table.id || has_rows_since(db, table.id, read.revision)?)
             {
                 return Err(changed_since_read(name));
             }

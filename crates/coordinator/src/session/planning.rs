@@ -1,7 +1,6 @@
 //! A session's side of a [job](super::jobs): it lends the statement a sandbox, answers its calls on a
 //! planning thread, and takes its result. Dropping any future in here kills the sandbox.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -48,8 +47,6 @@ pub struct Planning {
     pub snapshot: Option<Arc<Snapshot>>,
     /// And in the external ones.
     pub listings: Option<Arc<Listings>>,
-    /// Its transaction can go on though it fails, and so shows nothing.
-    pub follows_savepoint: bool,
 }
 
 /// Where a query that runs in a sandbox leaves its row in the history, once it has one.
@@ -215,7 +212,7 @@ impl Planning {
         finish: impl FnOnce(Lowered, SchemaRef) -> Result<U> + Send + 'static,
     ) -> Result<U> {
         let (snapshot, catalog) = (self.snapshot.clone(), self.engine.catalog().clone());
-        let (inputs, can_repeat) = (self.inputs.clone(), !self.follows_savepoint);
+        let inputs = self.inputs.clone();
         let restore = move |(query, SentSchema(schema)): (SentQuery, _), tables: &TableServer| {
             let lowered = tables.restore(query)?;
             let checked = snapshot.iter().try_for_each(|it| it.check(&catalog, &tables.read()));
@@ -223,10 +220,7 @@ impl Planning {
             if !matches!(inputs.statement.command, Command::Explain { .. }) {
                 tables.note_query(match receiver {
                     Receiver::Client if lowered.query.is_summary() => Reading::Summary,
-                    Receiver::Client if can_repeat => {
-                        Reading::Rows { fingerprint: fingerprint(&inputs, &lowered) }
-                    }
-                    _ => Reading::Rows { fingerprint: None },
+                    _ => Reading::Rows,
                 });
             }
             finish(lowered, schema)
@@ -253,12 +247,6 @@ impl Planning {
         conversation.tables.listings.clone_from(&self.listings);
         Conversation { planning: Some(self), ..conversation }
     }
-}
-
-/// The program is part of it, since a view or a setting can give the same text another meaning.
-fn fingerprint(Inputs { statement, parameters, .. }: &Inputs, lowered: &Lowered) -> Option<u64> {
-    let hasher = BuildHasherDefault::<DefaultHasher>::new();
-    parameters.is_empty().then(|| hasher.hash_one((&statement.text, lowered.program.encode())))
 }
 
 impl Conversation {

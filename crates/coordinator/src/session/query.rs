@@ -219,7 +219,6 @@ impl Session {
             prepared: prepared.collect(),
             assignments: self.assignments.clone(),
             snapshot: self.snapshot(),
-            follows_savepoint: self.has_savepoint(),
             listings: self.listings(),
         }
     }

@@ -557,10 +557,6 @@ impl Session {
         self.transaction.as_ref().filter(|it| it.is_bound)?.snapshot.clone()
     }
 
-    pub(super) fn has_savepoint(&self) -> bool {
-        self.transaction.as_ref().is_some_and(|it| !it.savepoints.is_empty())
-    }
-
     /// Where a repeatable query notes the files of external tables, for the queries after it.
     pub(super) fn listings(&self) -> Option<Arc<Listings>> {
         let snapshot = self.transaction.as_ref()?.snapshot.as_ref();
