@@ -124,7 +124,7 @@ def test_n7_a_long_series_reaches_the_client_in_order(agree):
     strict=False,
     fails_with="AssertionError",
 )
-def test_a_long_series_keeps_its_order_past_a_subquery(agree):
+def test_n7_a_long_series_keeps_its_order_past_a_subquery(agree):
     agree("""SELECT g FROM generate_series(1, 1200000) g
         WHERE EXISTS (SELECT FROM u WHERE id = g % 100000) OR g = 0""")
 
