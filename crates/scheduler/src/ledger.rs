@@ -15,6 +15,7 @@ mod replicas;
 mod reserves;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -193,6 +194,13 @@ impl Ledger {
     /// The stages that have slices waiting.
     pub fn wanting(&self) -> &BTreeSet<StageId> {
         &self.wanting
+    }
+
+    /// The first of them, or the first that is later than `after`. A lost worker can set thousands
+    /// waiting, so it is looked up, and not walked to.
+    pub fn next_wanting(&self, after: Option<StageId>) -> Option<StageId> {
+        let from = after.map_or(Bound::Unbounded, Bound::Excluded);
+        self.wanting.range((from, Bound::Unbounded)).next().copied()
     }
 
     pub fn add_stage(&mut self, stage: Stage) {
@@ -591,5 +599,14 @@ mod tests {
         assert!(ledger.wanting.is_empty());
         ledger.resume_relay(ExchangeId(2));
         assert_eq!(ledger.wanting, [StageId(1)].into());
+    }
+
+    #[test]
+    fn run26_each_of_many_waiting_stages_is_found_from_the_one_before() {
+        let (mut ledger, ids) = (Ledger::default(), (0..1_000_000).step_by(2).map(StageId));
+        ledger.wanting = ids.clone().collect();
+        let next = |&stage: &StageId| ledger.next_wanting(Some(stage));
+        assert!(std::iter::successors(ledger.next_wanting(None), next).eq(ids));
+        assert_eq!(ledger.next_wanting(Some(StageId(3))), Some(StageId(4)));
     }
 }

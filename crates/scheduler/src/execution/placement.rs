@@ -16,6 +16,9 @@ use crate::workers::{Worker, Workers};
 
 /// How many of the least loaded workers to look at for tasks that would give way.
 pub const WORKERS_CONSIDERED: usize = 16;
+/// How many of its oldest waiting stages a busy query looks at after each event. A deep recursion
+/// that has lost its worker has thousands, each of which waits for the one before.
+const STAGES_CONSIDERED: usize = 128;
 /// A query claims no more of the cluster's time in advance than this, so long ones advance side by
 /// side, and a wrong estimate earns little.
 const LONGEST_CLAIM: Duration = Duration::from_secs(2);
@@ -46,7 +49,7 @@ impl QueryExecution {
                 .checked_div(entry.timing.commits)
                 .unwrap_or_else(|| workers.cost_calibration.expect(entry.stage.usual))
         };
-        let waiting = (self.ledger.wanting().iter())
+        let waiting = (self.ledger.wanting().iter().take(STAGES_CONSIDERED))
             .map(|stage| usual(stage) * self.ledger.stage(*stage).waiting.len() as u32);
         let newest = self.ledger.attempts().values().next_back().map(|it| usual(&it.stage));
         let running = newest.unwrap_or_default() * self.ledger.attempts().len() as u32;
@@ -115,8 +118,9 @@ impl QueryExecution {
     /// Starts one attempt if it can.
     pub fn place_one(&mut self, cx: &mut Context<'_>) -> Placing {
         let (mut after, mut placing) = (None, Placing::NotReady);
+        let mut passed_over = 0;
         // Stages are launched in the order of need, and recomputed ones are older than any.
-        while let Some(&stage) = self.ledger.wanting().iter().find(|&&stage| Some(stage) > after) {
+        while let Some(stage) = self.ledger.next_wanting(after) {
             let before = (self.totals.attempts_retried, self.ledger.stages().len());
             let ready =
                 self.ledger.stage(stage).not_before <= cx.now && self.ensure_inputs(cx, stage);
@@ -133,6 +137,14 @@ impl QueryExecution {
             // Making sure of the inputs may have set other stages waiting.
             after = (before == (self.totals.attempts_retried, self.ledger.stages().len()))
                 .then_some(stage);
+            passed_over = if after.is_some() { passed_over + 1 } else { 0 };
+            // The end of an attempt brings another turn. A stranded one may not end by itself.
+            if passed_over >= STAGES_CONSIDERED
+                && !self.is_at_rest()
+                && !self.suspicions.strand_attempts()
+            {
+                break;
+            }
         }
         placing
     }
