@@ -6,10 +6,11 @@
 
 **Cause.** None of them had a disk that the backup lists, and the given-up worker proved the backup. So they passed for a trial's.
 
-**Fix.** Beside a backup or a standby, the first `ACCEPT` also fails if more than one worker has the refused history.
+**Fix.** Beside a backup or a standby, the first `ACCEPT` fails whoever has the refused history, if that covers the catalog.
+A first fix asked for more than one such worker. That left a single one unguarded, on a disk that the backup does not list. The rule now has no such cases.
 
-**What is left.** `RECOVER` still refuses, as in ops62. A single such worker, on a disk that the backup does not list, still passes for a trial's while the replicas prove the backup.
+**What is left.** `RECOVER` still refuses, as in ops62.
 
-**Cost.** To give up a trial of several workers beside a backup takes a second `ACCEPT`.
+**Cost.** To give up a trial beside a backup or a standby takes a second `ACCEPT` after a refused `RECOVER`. `test_ops40_a_trials_worker_…` and `test_ops41_…` now expect that.
 
-**Test.** `test_ops69_…` in `tests/bugs/test_doubtful_recoveries.py`.
+**Tests.** `test_ops69_…` in `tests/bugs/test_doubtful_recoveries.py`.

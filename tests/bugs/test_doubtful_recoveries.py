@@ -26,7 +26,9 @@ from tests.bugs.test_trials import await_one_commit, copy_folder
 from tests.test_catalog_quorum import SOON, await_replicas, rename, replicas
 
 
-def restore_beside_a_copied_survivor(cluster: Cluster, folder: Path) -> Path:
+def restore_beside_a_copied_survivor(
+    cluster: Cluster, folder: Path, keeps_its_id: bool = True
+) -> Path:
     """The other worker was given up, and is back. Returns the backup."""
     survivor = cluster.workers[0]
     run(cluster, "CREATE TABLE t WITH (copies = 1) AS SELECT 1 AS n WHERE false")
@@ -39,6 +41,9 @@ def restore_beside_a_copied_survivor(cluster: Cluster, folder: Path) -> Path:
     copy_folder(survivor.dir.rename(folder / "old disk"), survivor.dir)
     cluster.restart(survivor)
     run(cluster, "INSERT INTO t VALUES (2)")
+    if not keeps_its_id:
+        survivor.kill()
+        (survivor.dir / "tables/disk").unlink()
     replace_catalog(cluster, backup)
     start_with(cluster, cluster.workers)
     await_state(cluster, [survivor], AHEAD)
@@ -86,6 +91,20 @@ def test_ops69_an_acceptance_does_not_at_once_give_up_what_several_workers_have(
         await_state(cluster, [survivor, *new], AHEAD)
         assert "have parted" in str(error_of(cluster, RECOVER))
         assert "Nothing has been given up" in str(error_of(cluster, ACCEPT))
+
+
+def test_ops69_nor_what_one_worker_has_on_a_disk_that_the_backup_does_not_list(tmp_path):
+    with started(tmp_path, workers=2) as cluster:
+        survivor = cluster.workers[0]
+        backup = restore_beside_a_copied_survivor(cluster, tmp_path, keeps_its_id=False)
+        assert "have parted" in str(error_of(cluster, RECOVER))
+        assert "Nothing has been given up" in str(error_of(cluster, ACCEPT)), "it gave them up"
+        replace_catalog(cluster, backup)
+        shutil.rmtree(cluster.workers[1].dir)
+        start_with(cluster, cluster.workers)
+        await_state(cluster, [survivor], AHEAD)
+        assert run(cluster, RECOVER) == []
+        assert run(cluster, NUMBERS) == [(2,)]
 
 
 def test_ops70_a_recovery_that_misses_the_worker_erases_no_doubt(tmp_path):
@@ -180,7 +199,6 @@ def test_ops65_a_recovery_stays_tentative_through_its_steps(tmp_path):
         assert "may be a backup's trial" in str(error_of(cluster, ACCEPT))
 
 
-@known_issue("renamed copies look like replicas that have moved", fails_with="took the rehearsal")
 def test_ops72_a_standby_takes_no_rehearsal_from_copies_under_other_names(tmp_path):
     with started(tmp_path, workers=3, catalog="postgres") as cluster:
         _, tried = go_on_under_other_names(cluster, tmp_path / "trial", RECOVER)

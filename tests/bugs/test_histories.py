@@ -766,3 +766,18 @@ def test_ops66_a_worker_that_has_lost_its_clusters_id_keeps_no_others(tmp_path):
         assert (worker.dir / "cluster").read_bytes() == bytes(36)
         cluster.restart(worker)
         await_state(cluster, [worker], "active")
+
+
+@known_issue("it cannot know the other cluster for a stranger", fails_with="it stopped the other")
+def test_ops66_nor_does_it_stop_another_cluster(tmp_path):
+    with started(tmp_path / "own") as cluster, started(tmp_path / "other") as other:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        run(other, "CREATE TABLE t AS SELECT 2 AS n")
+        (worker := cluster.workers[0]).kill()
+        (worker.dir / "cluster").write_bytes(bytes(36))
+        stray = add_worker(other, "stray", worker.dir)
+        wait_until(
+            lambda: not stray.alive or disks.worker_states(other).get("stray") == AHEAD,
+            "it to be judged",
+        )
+        assert state_of(other, NUMBERS) is None, "it stopped the other cluster"

@@ -62,6 +62,7 @@ def test_ops40_a_trials_worker_with_a_replicas_name_replaces_no_history(tmp_path
                 cluster.restart(worker)
         await_workers(cluster, 3)
         assert "have parted" in str(error_of(cluster, RECOVER))
+        assert "Nothing has been given up" in str(error_of(cluster, ACCEPT))
         assert run(cluster, ACCEPT) == []
         assert run(cluster, NUMBERS) == [(1,)]
 
@@ -203,7 +204,7 @@ def test_ops41_nor_does_one_from_a_recovery_that_was_rehearsed_on_copies(tmp_pat
         start_with(cluster, [it for it in cluster.workers if it.name != name], empty_disk=False)
         await_state(cluster, [add_worker(cluster, name, trial.workers[0].dir)], AHEAD)
         assert "have parted" in str(error_of(cluster, RECOVER))
-        if (catalog, name) == ("restored", "worker-0"):
+        if catalog == "restored":
             assert "Nothing has been given up" in str(error_of(cluster, ACCEPT))
         assert run(cluster, ACCEPT) == []
         assert run(cluster, NUMBERS) == [(1,), (2,)]

@@ -26,8 +26,8 @@ const NOWHERE: u64 = i64::MAX as u64;
 pub enum Doubt {
     /// It is a trial's if the catalog's own replicas prove the catalog.
     OfStrangers = 1,
-    /// Several workers, or a copied or renamed disk of a replica. They may have gone on without the
-    /// other replicas, which cannot know.
+    /// Any worker beside a backup or a standby. It may have gone on without the catalog's replicas,
+    /// which cannot know.
     OfAReplica = 2,
 }
 

@@ -187,12 +187,19 @@ impl History {
             };
         let has_a_deserter =
             have_most_moved_on || set.workers().any(|it| is_listed(it) && follows(it));
+        // Renamed disks may be a rehearsal's, so any other replica may still speak against them.
+        let may_be_a_rehearsals = |it: &str| {
+            matches!(witness(it), Witness::Moved { can_vouch: false, .. })
+                && origin != Origin::Copy
+                && !set.workers().all(is_replaced)
+        };
         let is_of_strangers = !has_a_deserter
             && match self.was_accepted_since(catalog) {
                 true => origin != Origin::Copy || !set.workers().all(is_replaced),
                 false => {
                     self.was_forced_after(catalog.last_revision())
-                        && !set.could_hide_a_commit(is_replaced)
+                        && !set
+                            .could_hide_a_commit(|it| is_replaced(it) && !may_be_a_rehearsals(it))
                 }
             };
         let was_cut_out = |it: &str| held(it).is_some() && !follows(it) && !self.set.contains(it);
@@ -435,6 +442,25 @@ mod tests {
         assert!(!replaces(&moved, &catalog, Origin::Same, [Unheard; 3]));
         assert!(replaces(&moved, &catalog, Origin::Copy, [Unheard; 3]));
         assert_eq!(trial.step_for(&history(&[(1, 3, 0)]), [own, tried].into_iter()), Some(own));
+    }
+
+    #[test]
+    fn ops72_renamed_disks_do_not_speak_for_a_replica_that_is_away() {
+        let catalog = history(&[(1, 5, 0)]);
+        let forced = History { forced_at: 7, ..history(&[(1, 5, 0), (2, 9, 0)]) };
+        let last = forced.epochs.last_commit().unwrap();
+        let renamed = Moved { last, can_vouch: false };
+        for (origin, third, expected) in [
+            (Origin::Standby, Unheard, false),
+            (Origin::Same, Unheard, false),
+            (Origin::Copy, Unheard, true),
+            (Origin::Standby, renamed, true),
+            (Origin::Standby, Empty, true),
+            (Origin::Standby, Listed(last), true),
+        ] {
+            let witnesses = [renamed, renamed, third];
+            assert_eq!(replaces(&forced, &catalog, origin, witnesses), expected, "{witnesses:?}");
+        }
     }
 
     #[test]

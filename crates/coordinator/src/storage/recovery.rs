@@ -126,21 +126,9 @@ impl Storage {
             Ok((catalog.origin()?, catalog.manifests()?, catalog.is_tentative()?))
         });
         let (origin, known, is_tentative) = reading.await?;
-        let witness_for = |other: &History, worker: &str| {
-            self.0.disk_registry.borrow().witness(worker, &known, &own, other)
-        };
-        let doubt_of = |other: &&History| {
-            let has_moved_on = |worker| match witness_for(other, worker) {
-                Witness::Moved { last, .. } => other.is_followed(&own, Some(last)),
-                _ => false,
-            };
-            let holders = heads.iter().filter(|it| other.is_followed(&own, Some(it.0))).count();
-            match origin != Origin::Same && (holders > 1 || own.set.workers().any(has_moved_on)) {
-                true => Doubt::OfAReplica,
-                false => Doubt::OfStrangers,
-            }
-        };
-        let doubt = all.iter().filter(|it| it.covers(&own)).map(doubt_of).max();
+        // Beside a backup or a standby, even one disk that it does not list may be all that went on.
+        let doubt = if origin == Origin::Same { Doubt::OfStrangers } else { Doubt::OfAReplica };
+        let doubt = all.iter().any(|it| it.covers(&own)).then_some(doubt);
         let doubt = doubt.or(is_tentative.then_some(Doubt::OfStrangers));
         // A worker that had raised it may be away now, so only a step lowers it.
         self.blocking(move |it| it.0.catalog.note_doubt(doubt.max(it.0.catalog.doubt()?))).await?;
@@ -160,7 +148,9 @@ impl Storage {
             Some((_, holder)) => self.read_replica(holder).await.ok(),
             None => None,
         };
-        let witness = |worker: &str| witness_for(&replica.history, worker);
+        let witness = |worker: &str| {
+            self.0.disk_registry.borrow().witness(worker, &known, &own, &replica.history)
+        };
         let mut standing = replica.history.standing_of(&own, origin, witness);
         if let Some(step) = step
             && let Some(there) = replica.history.standing_at(&step.history, &own, origin, witness)
