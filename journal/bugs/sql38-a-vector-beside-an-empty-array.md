@@ -1,4 +1,4 @@
-# sql38: a vector beside an empty array (open for `VALUES` and `||`)
+# sql38: a vector beside an empty array (open for a vector that is NULL before `||`)
 
 **Found by** an independent test of the last fix of [q141](q141-the-catalog-showed-no-keys.md), which had made the first case.
 
@@ -8,6 +8,14 @@
 
 **Fix.** It passes over a constant without items, as `CASE` does. **Cost.** None.
 
-**Open.** The vector counts from 1 in a later row of `VALUES`, and in `'{}' || indkey::int2[]`. The bounds of the second depend on whether the first array is empty in that row, and no value here carries bounds. No fix of the first was tried.
+**The rest.** The vector counted from 1, in silence, beside other rows of `VALUES`, and in `'{}' || indkey::int2[]`. And `'{7}' || indkey::int2[]` counted from 0.
+`VALUES` dropped a mark that its cells did not all have, and `||` took that of its first typed list, even of an empty one.
+
+**Fix.** A column of `VALUES` is marked as a choice is. `||` takes the mark of its first operand that may have items.
+
+**Cost.** If that operand is a plain array that is not written out, the bounds depend on whether it is empty in that row, and no value here carries bounds.
+So a subscript of `column || indkey::int2[]` is refused with 0A000, though it was right where the column had items.
+
+**Open.** `indkey::int2[] || other` counts from 0 also where the vector is NULL or was emptied. To refuse that would refuse the usual case too, which is right. A check in each row was not tried, for lack of time.
 
 **Tests.** `test_sql38_…` in `tests/clients/test_key_queries.py`, of which one is expected to fail. Nobody but its fixer has tried to break it.

@@ -119,9 +119,53 @@ def test_sql38_a_union_with_no_items_keeps_the_bounds(agree, empty):
     agree(f"SELECT k[0] FROM (SELECT k FROM {BOTH} UNION ALL SELECT {empty}) u ORDER BY 1")
 
 
-@known_issue("a vector behind an empty array counts from 1", fails_with="AssertionError")
-def test_sql38_and_so_does_joining_it_to_an_empty_array(agree):
-    agree(f"SELECT ('{{}}'::int2[] || k)[1] FROM {BOTH}")
+@pytest.mark.parametrize(
+    "joined",
+    [
+        "'{}'::int2[] || k",
+        "'{}' || k",
+        "NULL::int2[] || k",
+        "array_cat(ARRAY[]::int2[], k)",
+        "'{7}' || k",
+        "'{7}'::int2[] || k",
+        "ARRAY[7]::int2[] || k",
+        "ARRAY[k[0]] || k",
+        "7::int2 || k",
+        "k || plain",
+        "k || '{}'",
+    ],
+)
+def test_sql38_joined_arrays_count_as_the_first_with_items(agree, joined):
+    agree(f"SELECT ({joined})[0], ({joined})[1], ({joined})::text FROM {BOTH}")
+
+
+KEY = f"(SELECT indkey::int2[] FROM {PRIMARY})"
+
+
+@cases(
+    alone=f"SELECT k[0] FROM (VALUES ({KEY})) v (k)",
+    null=f"SELECT k[0] FROM (VALUES (NULL::int2[]), ({KEY})) v (k) ORDER BY 1",
+    empty=f"SELECT k[0], n FROM (VALUES ({KEY}, 1), ('{{}}', 2)) v (k, n) ORDER BY 2",
+    lateral=f"SELECT x[0] FROM {BOTH}, LATERAL (VALUES ('{{}}'::int2[]), (k)) v (x) ORDER BY 1",
+    listed=f"SELECT unnest(k) FROM (VALUES (ARRAY[7, 8]::int2[]), ({KEY})) v (k) ORDER BY 1",
+    searched=f"SELECT 7 = ANY (plain || k), (plain || k)::text FROM {BOTH}",
+)
+def test_sql38_a_vector_keeps_its_bounds_in_values(agree, sql):
+    agree(sql)
+
+
+@cases(
+    rows=f"SELECT k[1] FROM (VALUES (ARRAY[7, 8]::int2[]), ({KEY})) v (k) ORDER BY 1",
+    lateral=f"SELECT x[1] FROM {BOTH}, LATERAL (VALUES (k), (plain)) v (x) ORDER BY 1",
+    joined=f"SELECT (plain[3:] || k)[1] FROM {BOTH}",
+)
+def test_sql38_no_subscript_is_off_by_one_where_the_row_decides(agree, sql):
+    agree(sql, or_refused=("0A000",))
+
+
+@known_issue("an array behind a vector that is NULL counts from 0", fails_with="AssertionError")
+def test_sql38_an_array_behind_a_missing_vector_keeps_its_bounds(agree):
+    agree(f"SELECT (nullif(k, k) || plain)[1] FROM {BOTH}")
 
 
 def test_q141_a_key_has_the_name_that_it_was_given(agree):

@@ -218,6 +218,7 @@ impl<'a> Binder<'a> {
             let row = |row: Vec<_>| row.into_iter().map(|it| binder.scalar(it, "VALUES")).collect();
             rows.into_iter().map(row).collect()
         })?)
+        .and_then(vectors::with_marks_of_cells)
     }
 
     fn sorted(

@@ -68,6 +68,24 @@ pub(super) fn with_common_marks(sides: [LogicalPlan; 2]) -> Result<[LogicalPlan;
     Ok([left?, right?])
 }
 
+/// Gives each column of `VALUES` the mark that suits the lists of all its rows.
+pub(super) fn with_marks_of_cells(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Values(mut node) = plan else { return Ok(plan) };
+    let no_columns = DFSchema::empty();
+    let fields = node.schema.fields().iter().enumerate().map(|(at, field)| {
+        let cells = node.values.iter().map(|row| &row[at]);
+        let marks = cells
+            .filter(|it| may_have_items(it, &no_columns))
+            .map(|it| FromZero::of(&it.to_field(&no_columns).ok()?.1));
+        match item_type(field.data_type()).and_then(|_| marks.reduce(FromZero::common)?) {
+            Some(mark) => mark.mark_field(field.as_ref().clone()).into(),
+            None => field.clone(),
+        }
+    });
+    node.schema = DFSchema::from_unqualified_fields(fields.collect(), Default::default())?.into();
+    Ok(LogicalPlan::Values(node))
+}
+
 fn mark_of(value: &Expr, row: &DFSchema) -> Option<FromZero> {
     match value {
         Expr::Column(column) => FromZero::of(row.field_from_column(column).ok()?),
@@ -135,14 +153,12 @@ pub(super) fn apply(mut expr: Expr, row: &DFSchema) -> Result<Expr> {
             call.args[1..].iter_mut().for_each(count_from_one);
             None
         }
-        // These keep the lower bound of their first array.
         Expr::ScalarFunction(call)
             if call.func == *CONCATENATION
                 || ["array_append", "array_concat", "array_prepend", "replace_items"]
                     .contains(&call.name()) =>
         {
-            let first = call.args.iter().find(|it| is_list(it));
-            first.and_then(|it| mark_of(it, row)).and_then(as_array)
+            mark_of_joined(&call.args, row).and_then(as_array)
         }
         Expr::Cast(_) | Expr::TryCast(_) => as_array(mark),
         Expr::Case(case) => {
@@ -169,12 +185,35 @@ fn mark_of_choice<'a>(
     operands: impl IntoIterator<Item = &'a Expr>,
     row: &DFSchema,
 ) -> Option<FromZero> {
-    let is_list = |it: &Expr| it.get_type(row).is_ok_and(|own| item_type(&own).is_some());
-    let lists = operands.into_iter().filter(|it| match constant_text(it) {
-        Some(text) => text.is_some_and(|it| it.starts_with('{') && it != "{}"),
-        None => is_list(it),
-    });
+    let lists = operands.into_iter().filter(|it| may_have_items(it, row));
     lists.map(|it| mark_of(it, row)).reduce(FromZero::common)?
+}
+
+/// The mark of a list that has the lower bound of the first of these `operands` with items.
+fn mark_of_joined(operands: &[Expr], row: &DFSchema) -> Option<FromZero> {
+    let mut lists = operands.iter().filter(|it| may_have_items(it, row));
+    let first = lists.next()?;
+    mark_of(first, row).or_else(|| {
+        let is_open = !is_written_out(first) && lists.any(|it| mark_of(it, row).is_some());
+        is_open.then_some(FromZero::Sometimes)
+    })
+}
+
+/// Whether `value` is a list, other than a constant one that is NULL or empty.
+fn may_have_items(value: &Expr, row: &DFSchema) -> bool {
+    match constant_text(value) {
+        Some(text) => text.is_some_and(|it| it.starts_with('{') && it != "{}"),
+        None => value.get_type(row).is_ok_and(|own| item_type(&own).is_some()),
+    }
+}
+
+/// Whether `list` has as many items in every row: it is a constant or an `ARRAY[…]`, and perhaps cast.
+fn is_written_out(list: &Expr) -> bool {
+    match list {
+        Expr::Cast(node) => is_written_out(&node.expr),
+        Expr::ScalarFunction(call) if call.func == *NAMED_CAST => is_written_out(&call.args[0]),
+        other => name_of(other) == "make_array" || constant_text(other).is_some(),
+    }
 }
 
 /// The text of a constant that is perhaps cast. NULL and `ARRAY[]` have none.

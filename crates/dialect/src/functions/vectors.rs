@@ -57,7 +57,7 @@ impl FromZero {
         FROM_ZERO.call(vec![list, lit(self.name())])
     }
 
-    pub(super) fn mark_field(self, mut field: Field) -> Field {
+    pub fn mark_field(self, mut field: Field) -> Field {
         field.metadata_mut().insert(KEY.into(), self.name().into());
         field
     }
