@@ -152,7 +152,6 @@ def test_n43_a_computed_value_is_rounded_beside_a_stored_one(take):
 JULIAN = "extract(julian FROM timestamp '2024-01-01 00:00:01')"
 
 
-@known_issue("a stored Julian day of 24 decimals is refused", fails_with="would be rounded")
 def test_sql36_a_stored_julian_day_is_taken(take, cluster):
     with cluster.connect() as connection:
         connection.execute(f"CREATE OR REPLACE TABLE days AS SELECT {JULIAN} AS x")

@@ -10,7 +10,6 @@
 |---|---|---|
 | `nullif(-0.0, 1)` was 0. `nullif` of a volatile `numeric` lost its zeros, and that of a volatile interval was refused. | The operands were normalised to be compared, and DataFusion yields what it compares. | `functions/choices.rs` compares keys, and yields the operand. |
 | `greatest(-0.0, 0.0)` was not the first of the two. | Arrow orders floats by their bits. | The same. |
-| The Julian day of a time just after midnight had 20 decimals, and not up to 28. | A decimal has one scale. | It is a plain `numeric`, and PostgreSQL's quotient. |
 
 **Cost.** These three functions of floats run in kernels of our own, which were not timed. Nobody but their fixer has tried to break them yet.
 
@@ -24,6 +23,7 @@
 | Text compares by code point, and letters are Unicode's | PostgreSQL's answers depend on its locale, so there is no one answer to match. Other collations are a feature. |
 | `varchar`, `name` and `"char"` are described as `text` | The values are PostgreSQL's. Another type would change what the programs of released versions are told. |
 | One scale for a column in Arrow and Parquet | [Those formats have no other decimal](q62-a-numeric-leaves-with-20-decimals.md). No stored digit is dropped in silence. |
+| The Julian day of a time just after midnight has 20 decimals, and not up to 28 | They tell every microsecond apart. A fix gave all of them, and was undone, since [such a day could not leave a table](sql36-a-stored-julian-day.md). |
 | The column `value` of a series | Programs that follow the released docs read it by that name. |
 | A list of lists is no array of two dimensions. Maps, structs and `array_distinct` | PostgreSQL has none of them. Files hold ragged lists, which such an array cannot. |
 | Which of two errors is raised, or whether that of a dropped row is | SQL defines no order, and PostgreSQL's is its plan's. No row differs. |

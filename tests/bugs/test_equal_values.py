@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.bugs import known_issue
 from tests.bugs.test_sql import agree, cases, ours, referee, servers
 
 __all__ = ["agree", "ours", "referee", "servers"]
@@ -23,6 +24,13 @@ def test_n8_a_choice_yields_its_operand_as_it_is(agree, sql):
     agree(sql)
 
 
+def test_sql36_a_julian_day_is_postgres_own_to_20_decimals(agree):
+    agree("""SELECT extract(julian FROM ts)::numeric(30, 20)::text,
+        extract(julian FROM ts + interval '1 us')::numeric(30, 20)::text,
+        extract(julian FROM ts::date)::text FROM t ORDER BY id""")
+
+
+@known_issue("a Julian day has 20 decimals", fails_with="AssertionError")
 def test_n8_a_julian_day_has_all_of_its_decimals(agree):
     agree("""SELECT extract(julian FROM ts)::text, extract(julian FROM ts + interval '1 us')::text,
         extract(julian FROM ts::date)::text FROM t ORDER BY id""")

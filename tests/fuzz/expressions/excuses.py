@@ -166,6 +166,13 @@ def _combining_mark(case: Case) -> bool:
     return not (answer.state or case.ours.state) and answer.rows == rows
 
 
+def _julian_decimals(case: Case) -> bool:
+    def is_rounded(ours: str, theirs: str) -> bool:
+        return abs(Decimal(ours) - Decimal(theirs)) <= Decimal("0.5e-20")
+
+    return case.form.sql.startswith("extract(julian") and case.each_row("numeric", is_rounded)
+
+
 def _time_of_a_timestamp(case: Case) -> bool:
     spaced = re.sub(r"('\d{4}-\d\d-\d\d)T(?=\d)", r"\1 ", case.sql)
     return case.ours.type == "time" and case.theirs.state == "22007" and case.is_as(spaced)
@@ -214,6 +221,7 @@ def _two_faults(case: Case) -> bool:
 
 EXCUSES: dict[str, Callable[[Case], bool]] = {
     "one scale for a whole column": _trailing_zeros,
+    "tell every microsecond apart": _julian_decimals,
     "read from the text of any timestamp": _time_of_a_timestamp,
     "Of equal intervals": _equal_intervals,
     "overflows only inside a formula": _overflow_within,

@@ -25,7 +25,6 @@ use pivotwell_protocol::{Error, SqlState};
 use self::call::Call;
 pub use self::call::interval_of;
 pub use self::casts::{CAST_TIME, TRY_CAST_TIME, cast_time, print_time};
-pub use self::fields::{EXACT_JULIAN, ROUNDED_JULIAN};
 pub use self::order::{
     ALL as OF_ORDER, DISTINCT_INTERVALS, INTERVAL_KEY, INTERVAL_OF_KEY, INTERVAL_PERCENTILE,
     INTERVAL_SPAN, LONGEST, SHORTEST, comparable, holds_interval,
@@ -78,7 +77,7 @@ pub fn all() -> impl Iterator<Item = Arc<ScalarUDF>> {
         casts::ALL
             .into_iter()
             .chain(order::ALL)
-            .chain([&PERIOD_END, &PERIOD_TYPE, &EXACT_JULIAN])
+            .chain([&PERIOD_END, &PERIOD_TYPE])
             .map(|function| Arc::clone(function)),
     )
 }

@@ -19,8 +19,8 @@ use pivotwell_protocol::{Error, SqlState};
 use super::expr::convert;
 use crate::error::raise;
 use crate::functions::time::{
-    EXACT_JULIAN, INTERVAL, INTERVAL_SPAN, Overload, PERIOD_END, PERIOD_TYPE, ROUNDED_JULIAN, TIME,
-    TIMESTAMP, cast_time, function, is_overloaded, timestamptz,
+    INTERVAL, INTERVAL_SPAN, Overload, PERIOD_END, PERIOD_TYPE, TIME, TIMESTAMP, cast_time,
+    function, is_overloaded, timestamptz,
 };
 use crate::local_time::{innermost, is_instant};
 
@@ -76,10 +76,7 @@ pub fn of_time(
         }
         _ => return Ok(Err(written)),
     };
-    let typed = call(own, written.args, schema)?;
-    let is_julian = matches!(&typed, Expr::ScalarFunction(it) if it.name() == "extract")
-        && typed.get_type(schema)? == ROUNDED_JULIAN;
-    Ok(Ok(if is_julian { EXACT_JULIAN.call(vec![typed]) } else { typed }))
+    call(own, written.args, schema).map(Ok)
 }
 
 /// DataFusion takes infinity for a far time, and its `range` is NULL for a time that nanoseconds lack.

@@ -1,9 +1,7 @@
 //! `extract`, which is exact, `date_part`, which is a float, and `date_trunc`.
 
-use std::sync::LazyLock;
-
-use datafusion::arrow::array::{ArrayRef, AsArray};
-use datafusion::arrow::datatypes::{ArrowNativeType, DataType, Decimal128Type};
+use datafusion::arrow::array::ArrayRef;
+use datafusion::arrow::datatypes::{ArrowNativeType, DataType};
 use datafusion::common::{Result, plan_err};
 use pivotwell_calendar::{
     Civil, DAY, Field, SECOND, checked_timestamp, is_infinite, timestamp_from,
@@ -13,35 +11,15 @@ use pivotwell_protocol::{Error, Result as Checked};
 use super::Kind;
 use super::call::Call;
 use crate::error::raise;
-use crate::functions::{Function, Number, as_given, define, plain_numeric, plain_numerics};
 
 const JULIAN_DECIMALS: i8 = 20;
-
-/// Of the Julian day of a timestamp. It tells every microsecond apart.
-pub const ROUNDED_JULIAN: DataType = DataType::Decimal128(30, JULIAN_DECIMALS);
-
-/// Gives such a day the decimals that PostgreSQL's has, as a whole number plus a quotient of `numeric`s.
-pub static EXACT_JULIAN: Function = LazyLock::new(|| {
-    let kernel = |args: &[ArrayRef], _: &DataType| {
-        let (one, day) = (10_i128.pow(JULIAN_DECIMALS as u32), i128::from(DAY));
-        let whole = |digits: i128| Number { digits: digits.into(), scale: 0 };
-        let exact = |rounded: i128| {
-            let micros = (rounded.rem_euclid(one) * day + one / 2) / one;
-            Ok(whole(rounded.div_euclid(one)).plus(whole(micros).over(&whole(day))?))
-        };
-        plain_numerics(
-            args[0].as_primitive::<Decimal128Type>().iter().map(|it| it.map(exact).transpose()),
-        )
-    };
-    define("__exact_julian", as_given, |_| Ok(plain_numeric()), kernel)
-});
 
 pub fn exact_type(field: Option<&str>, of: Kind) -> Result<DataType> {
     let Some(field) = field else { return plan_err!("the field of extract must be a constant") };
     Ok(match (Field::named(field).map_err(raise)?, of) {
         (Field::Epoch, Kind::Date) => DataType::Decimal128(15, 0),
         (Field::Epoch, _) => DataType::Decimal128(22, 6),
-        (Field::Julian, Kind::Clock | Kind::Instant) => ROUNDED_JULIAN,
+        (Field::Julian, Kind::Clock | Kind::Instant) => DataType::Decimal128(30, JULIAN_DECIMALS),
         (Field::Second, _) => DataType::Decimal128(8, 6),
         (Field::Millisecond, _) => DataType::Decimal128(8, 3),
         _ => DataType::Decimal128(10, 0),
