@@ -168,6 +168,35 @@ def test_sql38_an_array_behind_a_missing_vector_keeps_its_bounds(agree):
     agree(f"SELECT (nullif(k, k) || plain)[1] FROM {BOTH}")
 
 
+@pytest.mark.parametrize(
+    "first",
+    [
+        "NULL",
+        "NULL::int2[] UNION ALL SELECT NULL::int2[]",
+        "NULL::int2[] UNION SELECT '{}'::int2[]",
+        f"NULL UNION SELECT {KEY}",
+    ],
+)
+def test_sql40_a_vector_keeps_its_bounds_after_sides_without_items(agree, first):
+    agree(f"SELECT k[0], k[1] FROM (SELECT {first} UNION ALL SELECT {KEY}) u (k) ORDER BY 1, 2")
+
+
+def test_sql40_a_bare_null_and_a_typed_one_stand_side_by_side(agree):
+    agree(f"""SELECT a[0], b[0] FROM (SELECT NULL, NULL::int2[] UNION ALL SELECT k, k FROM {BOTH})
+        u (a, b) ORDER BY 1""")
+
+
+def test_sql40_a_vector_after_a_bare_null_is_printed_with_spaces(agree):
+    agree(f"""SELECT n, k::text
+        FROM (SELECT 1, NULL UNION ALL SELECT 2, indkey FROM {PRIMARY}) u (n, k) ORDER BY 1""")
+
+
+@known_issue("a vector after a bare NULL and an array counts from 1", fails_with="AssertionError")
+def test_sql40_no_subscript_is_off_by_one_after_a_bare_null_and_an_array(agree):
+    sides = f"SELECT NULL UNION ALL SELECT ARRAY[7]::int2[] UNION ALL SELECT {KEY}"
+    agree(f"SELECT k[1] FROM ({sides}) u (k) ORDER BY 1", or_refused=("0A000",))
+
+
 def test_q141_a_key_has_the_name_that_it_was_given(agree):
     agree("""SELECT constraint_name::text, constraint_type::text
         FROM information_schema.table_constraints

@@ -7,11 +7,11 @@ use std::mem::take;
 
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
-use datafusion::common::{DFSchema, ExprSchema, Result};
+use datafusion::common::{Column, DFSchema, ExprSchema, Result};
 use datafusion::functions::core::expr_fn::nullif;
 use datafusion::functions_nested::expr_fn::cardinality;
 use datafusion::logical_expr::{
-    Case, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit,
+    Case, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, cast, lit,
 };
 use pivotwell_protocol::Error;
 use pivotwell_visit::TreeNode;
@@ -40,13 +40,9 @@ pub fn print_vectors(query: LogicalPlan, wanted: impl Fn(usize) -> bool) -> Resu
 
 /// Gives each column of a union's two `sides` the mark that suits the lists of both.
 pub(super) fn with_common_marks(sides: [LogicalPlan; 2]) -> Result<[LogicalPlan; 2]> {
+    let [left, right] = sides;
+    let sides = [with_nulls_as_lists(left, right.schema())?, right];
     let [left, right] = sides.each_ref().map(|it| it.schema().fields());
-    let is_empty = |side: &LogicalPlan, at: usize| match side {
-        LogicalPlan::Projection(select) => {
-            matches!(constant_text(&select.expr[at].clone().unalias()), Some(None | Some("{}")))
-        }
-        _ => false,
-    };
     let new_mark = |(at, (left, right)): (usize, (&FieldRef, &FieldRef))| {
         item_type(left.data_type()).and(item_type(right.data_type()))?;
         let [left, right] = [left, right].map(|it| FromZero::of(it));
@@ -66,6 +62,39 @@ pub(super) fn with_common_marks(sides: [LogicalPlan; 2]) -> Result<[LogicalPlan;
         project(side, items.collect())
     });
     Ok([left?, right?])
+}
+
+/// Whether a column of a union's `side` has only constants without items.
+#[recursive::recursive]
+fn is_empty(side: &LogicalPlan, at: usize) -> bool {
+    match side {
+        LogicalPlan::Projection(select) => match select.expr[at].clone().unalias() {
+            Expr::Column(column) => {
+                let place = select.input.schema().maybe_index_of_column(&column);
+                place.is_some_and(|at| is_empty(&select.input, at))
+            }
+            other => matches!(constant_text(&other), Some(None | Some("{}"))),
+        },
+        LogicalPlan::Union(union) => union.inputs.iter().all(|it| {
+            it.schema().fields().len() == union.schema.fields().len() && is_empty(it, at)
+        }),
+        LogicalPlan::Distinct(Distinct::All(rows)) => is_empty(rows, at),
+        _ => false,
+    }
+}
+
+/// A union is bound with the types of its `left` side, and a bare NULL there could bear no mark.
+fn with_nulls_as_lists(left: LogicalPlan, right: &DFSchema) -> Result<LogicalPlan> {
+    let own = left.schema().clone();
+    let item = |(at, column): (usize, Column)| match FromZero::of(right.field(at)) {
+        Some(mark) if own.field(at).data_type().is_null() && is_empty(&left, at) => {
+            let list = cast(column.clone().into(), right.field(at).data_type().clone());
+            named(mark.mark(list), &column)
+        }
+        _ => column.into(),
+    };
+    let items: Vec<Expr> = own.columns().into_iter().enumerate().map(item).collect();
+    if items.iter().all(|it| it.try_as_col().is_some()) { Ok(left) } else { project(left, items) }
 }
 
 /// Gives each column of `VALUES` the mark that suits the lists of all its rows.
