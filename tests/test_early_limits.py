@@ -130,6 +130,15 @@ def test_run23_also_if_its_condition_always_holds(ours):
     assert rows.fetchall() == [(1,), (1,)]
 
 
+@known_issue("a joined recursion with such a step does not end", fails_with="57014")
+@pytest.mark.parametrize("step", ["ALL (SELECT n + 1 FROM r)", "SELECT n + 1 FROM r"])
+def test_run27_also_if_its_step_is_in_brackets_or_drops_copies(ours, step):
+    endless = f"WITH RECURSIVE r (n) AS (SELECT 1 UNION {step})"
+    ours.execute("SET statement_timeout = '2s'")
+    rows = ours.execute(f"{endless} SELECT n FROM r, (VALUES (1)) v (e) LIMIT 2")
+    assert rows.fetchall() == [(1,), (2,)]
+
+
 ENDLESS = "WITH RECURSIVE r(n) AS (SELECT id FROM u WHERE id = 1 UNION ALL SELECT n + 1 FROM r)"
 
 
