@@ -20,6 +20,8 @@ All were on a machine with a load of three times its cores, or more.
 | `049e9064` | `test_a_sleeper_uses_nothing_…[False]` | Its scene. The sleeper's query came after the copy, and reserves new ids if its own are overtaken and a second old. It had then seen a lost commit, and rightly started again. A delay forced that. It now stops wholly before the copy is made. |
 | | `test_gap3_a_coordinator_that_is_cut_off_…` | Its partition leaked. `parted` knows packets by their socket's group, which a closed socket lacks, as two bare sockets showed. The new primary's record reached the cut-off worker 3.1 s late, when TCP sends for the fifth time, so `55000` was right. Killing the sender did not force that, but a wait of 4 s after the commit did, in 3 runs of 3. The test now uses `cut`, which marks connections, and passed all 3. |
 | | `test_r6_a_pivot_after_starting_over_…` | [run26](bugs/run26-a-deep-recursion-recovers-too-slowly.md), a slow recovery in the product |
+| `049e9064` | The exports' fuzzer | It read and stored a NUL, which the fix of cli37 refuses. |
+| `97672b91` | `test_a_wrong_catalog_serves_nothing_…[empty]` | It deleted a `cluster` file with the wrong id, which since ops66 is never written. The workers now return without that help. |
 
 `366277be` passed, under a load of 50 to 230, and so did `f1659985`.
 

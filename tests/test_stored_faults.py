@@ -456,9 +456,6 @@ def test_a_wrong_catalog_serves_nothing_and_deletes_nothing(loaded, tmp_path, ca
     loaded.stop()
     loaded.set_catalog_aside("wrong")
     loaded.put_catalog_back("latest")
-    if catalog == "empty":
-        for worker in loaded.workers:
-            (worker.dir / "cluster").unlink()
     loaded.start()
     check(loaded, times=2)
     check(loaded, "later")
