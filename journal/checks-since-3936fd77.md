@@ -146,6 +146,18 @@ The fixes of run24, run25, sql38 and sql39 came later. With the first three, 1,0
 | 2 | Accepted where PostgreSQL refuses: `->>` of a text, which the dialect allows |
 | 1 | Seed 9021351: 22025 for an `ESCAPE` of several characters. PostgreSQL does not look at it, since each text is NULL. |
 
+On `044f2de5` it drew 100,000 more, with the seeds 11000001 to 11100000: 27,500 on a quick build, and 72,500 on a release build.
+The last fixes of sql36, sql38 and sql40 came later, and were not fuzzed.
+
+| Statements | Verdict |
+|---|---|
+| 86,058 | The same rows, names and types |
+| 13,872 | Invalid in PostgreSQL |
+| 0 | Other rows or columns |
+| 65 | 54001, too complex. No earlier build was asked. |
+| 4 | Accepted where PostgreSQL refuses: `->>` of a text |
+| 1 | Seed 11050655: the same 22025 for an `ESCAPE`, which the fuzzer counts as a failure |
+
 Three old tests changed with the fixes of c47, sec17 and n8, and a second reader found none weaker.
 
 | Test | Change |
