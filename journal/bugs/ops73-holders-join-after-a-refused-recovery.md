@@ -8,4 +8,4 @@
 
 **Fix and cost.** Those of ops69's second fix: they are no longer counted.
 
-**Test.** `test_ops69_nor_what_one_worker_has_…` in `tests/bugs/test_doubtful_recoveries.py` has the cause, a `RECOVER` that sees one such worker. The steps with late workers were not run again after the fix.
+**Test.** `test_ops73_…` in `tests/bugs/test_doubtful_recoveries.py`. Nobody but its fixer has tried to break the fix.

@@ -207,3 +207,29 @@ def test_ops72_a_standby_takes_no_rehearsal_from_copies_under_other_names(tmp_pa
         await_state(cluster, [add_worker(cluster, it.name, it.dir) for it in tried[1:]], AHEAD)
         state_of(cluster, SOON + RECOVER)
         assert replicas(cluster) == [it.name for it in cluster.workers], "it took the rehearsal"
+
+
+def test_ops73_an_acceptance_counts_workers_that_joined_after_the_refusal(tmp_path):
+    with started(tmp_path, workers=2) as cluster:
+        survivor, given_up = cluster.workers
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        await_replicas(cluster, cluster.workers)
+        backup = back_up(cluster)
+        given_up.kill()
+        await_workers(cluster, 1)
+        run(cluster, ACCEPT)
+        new = [add_worker(cluster, name, tmp_path / name) for name in ("new-0", "new-1")]
+        await_replicas(cluster, [survivor, *new])
+        run(cluster, "INSERT INTO t VALUES (2)")
+        cluster.restart(survivor, empty_disk=True)
+        wait_until(lambda: records(survivor), "it to be filled")
+        for worker in new:
+            worker.kill()
+        replace_catalog(cluster, backup)
+        start_with(cluster, [survivor, given_up])
+        await_state(cluster, [survivor], AHEAD)
+        assert "have parted" in str(error_of(cluster, RECOVER))
+        for worker in new:
+            cluster.restart(worker)
+        await_state(cluster, [survivor, *new], AHEAD)
+        assert "Nothing has been given up" in str(error_of(cluster, ACCEPT)), "it gave them up"
