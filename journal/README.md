@@ -112,6 +112,7 @@ What had only been suspected, and what came of it, is in [`suspicions/`](suspici
 | [Why did Ballista go?](without-ballista.md) | It supplied only an abort handle. |
 | What did the checks find? | [Runs of the checker, the fuzzers and the simulator](test-runs.md), and of [the independent check](promise-check-runs.md). |
 | [What did the correctness fixes cost?](cost-of-the-fixes.md) | Up to 5.7 ms for a small statement, perhaps a tenth of TPC-H's time, and new formats. |
-| [And those since `3936fd77`?](cost-since-3936fd77.md) | No slowdown that three runs can tell from noise. An ordered `string_agg` takes 26% less time. |
+| [And those since `3936fd77`?](cost-since-3936fd77.md) | A lookup takes 16% more time, and an ordered `string_agg` 27% less. |
+| [Does a record of clients under faults keep the promises?](record-of-044f2de5.md) | No row of 68,464 statements was wrong, doubled or lost. Eight of 35 runs broke a lesser promise. |
 | [What did the checks of the later fixes find?](checks-since-3936fd77.md) | Over 50 more bugs, several of them made by the fixes. |
 | [Which work is in history, and not in the product?](unreleased-work.md) | Features and speed work. |

@@ -70,6 +70,7 @@ The scheduler's simulator passed 100,000 seeds from 74000000 on `f1659985`.
 | The next fixes of SQL and files | The same | run24, run25, sql38, sql39, cli47, lak28 and lak29, six of them made by fixes. run20 to run22, sql31, sql32, sql34, sec18, lak3, lak4, lak20, lak26, lak27, cli38 and cli39 held. |
 | The next fixes of the catalog: 68 disasters, 76 renamings, 386 inserts beside an export and a drop | The same | ops69 to ops72 and sto16, all gaps that the fixes had left. ops59, ops60, ops64 and ops65 held. |
 | The fixes of those finds | `044f2de5` | ops73, sto17, sql40 and run27. sql37, sql39, run25, rec39, cli32, cli35, cli43 and cli45 to cli47 held. ops70, rec37 and lak29 were barely tried. |
+| [Load and faults](record-of-044f2de5.md) | `044f2de5` | rec40 |
 
 The reports of ops18, rec14, rec15 and rec18 to rec21 were lost with a machine before anybody had worked on them. They must be found again.
 
@@ -183,6 +184,9 @@ The reader had written none of these changes.
 | p26's home of a catalog | No. Two last assertions passed whether or not it was noted. | One needs a start with one of two workers, and the other a backup that an unproven standby is refused. |
 | `test_remainders.py`, `test_flight_reconnections.py`, `test_untyped_values.py`, `test_key_queries.py`, `test_history_of_writes.py`, `test_early_limits.py`, `test_long_lists.py`, the expressions' excuses | Stricter. The lines that went were marks of expected failures, excuses, and code that moved to `harness/`. | |
 | The replaced tests of cli32, cli35, ops41, ops53, run19, lak20 and lak23, and `await_one_commit` | Yes, or they had asserted a fault. | |
+| The trials of ops40 and ops41 | Stricter. The first `ACCEPT` must be refused, and all that followed is still checked. | |
+| n8's Julian day, and its excuse | As at `3936fd77`, since that part of the fix was undone for sql36. | |
+| The simulation's `write_off_changes` | No: it is a new excuse, for [ops61](bugs/ops61-a-given-up-worker-beside-emptied-ones.md). It covers only changes of which no copy is left, and is bounded. | |
 | sql25's test | Stricter on memory. But its backtrace need only name a frame of the standard library, and not one of ours. | |
 | `test_non_interference.py` | Yes. The old views allow the same classes of error. Only the new ones, over NaN and infinity, may also give 0A000. | |
 | `test_catalog_quorum.py` | Yes, for the new rules: three drain of five, not of four, since a quorum no longer shrinks to one, and a recovery hears every replica. | |

@@ -13,4 +13,4 @@ Other statements of a transaction, exports and Flight SQL's lists of tables can 
 
 **Test.** `test_rec39_…` in `tests/bugs/test_failover.py`, with `-m long`.
 
-**Second try.** None yet.
+**Second try.** It held for lone reads and writes, and doubled none of 1,017. The rest is [rec40](rec40-restarts-fail-a-transaction.md).

@@ -17,7 +17,7 @@ from harness.cluster import Cluster, Node, wait_until
 from harness.postgres import Postgres
 from harness.preload import preloading
 from harness.proxy import Proxy
-from tests.bugs import test_recovery
+from tests.bugs import known_issue, test_recovery
 from tests.bugs.test_storage import run
 
 ROWS = 3_000_000
@@ -434,3 +434,35 @@ def test_rec39_restarts_of_the_database_in_a_row_make_no_client_run_a_read_again
                     time.sleep(0.1 * turn)
                 time.sleep(1)
             assert all(list(answers))
+
+
+@pytest.mark.long
+@known_issue("restarts in a row fail a transaction", fails_with="Assertion.*40001", strict=False)
+def test_rec40_nor_a_transaction(tmp_path):
+    with Cluster(tmp_path, [], 3, 1, "256MiB", coordinators=2, catalog="postgres") as cluster:
+        run(cluster, "; ".join(f"CREATE TABLE t{n} (x INT)" for n in range(6)))
+        end, states = time.monotonic() + 40, set()
+
+        def goes_on() -> bool:
+            return time.monotonic() < end and "40001" not in states
+
+        def write(n: int) -> None:
+            with cluster.connect() as connection:
+                while goes_on():
+                    try:
+                        with connection.transaction():
+                            for _ in range(10):
+                                connection.execute(f"INSERT INTO t{n} VALUES (1)")
+                    except psycopg.Error as error:
+                        states.add(error.sqlstate)
+
+        with concurrent.futures.ThreadPoolExecutor(6) as pool:
+            writers = pool.map(write, range(6))
+            while goes_on():
+                for turn in range(3):
+                    cluster.postgres.crash()
+                    cluster.postgres.start()
+                    time.sleep(0.1 * turn)
+                time.sleep(4)
+            list(writers)
+        assert "40001" not in states
